@@ -94,23 +94,23 @@ final class DiagnosticsBuilder {
       positions.addProblems(problems);
     }
     LinkBaselines baselines = state.baselines();
-    int[] uncovered =
-        IntStream.range(0, isWarmingUp ? 0 : topology.getLinkCount())
-            .filter(
-                link ->
-                    LinkClassifier.getRecordsPerMinute(baselines, link)
-                            < LinkClassifier.MIN_RECORDS_PER_MINUTE
-                        && context.routing().isRouted(2 * link))
-            .toArray();
+    int uncoveredCount = 0;
+    // The links with the fewest records, each as its rate in thousandths and its index.
+    LongSortedSet sparsestLinks = new LongRBTreeSet();
+    for (int link = 0; link < topology.getLinkCount() && !isWarmingUp; link++) {
+      double rate = LinkClassifier.getRecordsPerMinute(baselines, link);
+      if (rate < LinkClassifier.MIN_RECORDS_PER_MINUTE && context.routing().isRouted(2 * link)) {
+        long packed = (long) (rate * 1000) << Integer.SIZE | link;
+        if (++uncoveredCount <= MAX_LIST_LENGTH) {
+          sparsestLinks.add(packed);
+        } else if (packed < sparsestLinks.lastLong()) {
+          sparsestLinks.remove(sparsestLinks.lastLong());
+          sparsestLinks.add(packed);
+        }
+      }
+    }
     List<UncoveredLink> uncoveredLinks =
-        Arrays.stream(uncovered)
-            .mapToLong(
-                link ->
-                    (long) (LinkClassifier.getRecordsPerMinute(baselines, link) * 1000)
-                            << Integer.SIZE
-                        | link)
-            .sorted()
-            .limit(MAX_LIST_LENGTH)
+        sparsestLinks.longStream()
             .mapToObj(
                 packed ->
                     new UncoveredLink(
@@ -129,7 +129,7 @@ final class DiagnosticsBuilder {
         contradictions,
         longTimeouts.size(),
         longTimeouts.stream().limit(MAX_LIST_LENGTH).toList(),
-        uncovered.length,
+        uncoveredCount,
         uncoveredLinks,
         slowHostLinks.cardinality(),
         slowHosts,

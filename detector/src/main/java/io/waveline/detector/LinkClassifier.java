@@ -19,6 +19,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import io.waveline.window.Parallelism;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,10 @@ final class LinkClassifier {
   /** A smaller share of unusable records does not explain why links lack records. */
   private static final double MIN_EXPLAINING_SHARE = 0.05;
 
+  private static final int MIN_LINKS_PER_TASK = 1 << 12;
+
+  private record ClassifiedRange(StoppedLinks stopped, Map<Cause, BitSet> linksByCause) {}
+
   private final WindowContext context;
   private final Topology topology;
   private final Observation observation;
@@ -63,23 +69,29 @@ final class LinkClassifier {
   /** The devices with a masked link, whose other links have many records without a score. */
   private final BitSet maskedDevices = new BitSet();
 
+  // By direction of the link of the latest loadCounts.
+  private final float[] observedCounts = new float[2];
+  private final float[] meanCounts = new float[2];
+
   private final float[] expectedByGroup;
   private final float[] observedByGroup;
   private final double minExpectedCount;
   private final @Nullable Cause dominantCause;
   private final Cause stoppedCause;
 
+  /** Classifies a range of the links, whose state is {@code stopped}, on one thread. */
   private LinkClassifier(
-      Observation observation, RecordCounts records, DetectorState state, Positions positions) {
+      Observation observation, RecordCounts records, DetectorState state, Positions positions,
+      StoppedLinks stopped, float[] expectedByGroup, float[] observedByGroup) {
     this.observation = observation;
     this.records = records;
     this.positions = positions;
     distrustedSwitches = state.exports().findDistrustedSwitches();
     state.watchlist().ports.findContradictedSwitches().keySet().forEach(distrustedSwitches::set);
-    stoppedLinks = state.stopped().directedLinks();
-    busyLinks = state.stopped().busyLinks();
-    missingCounts = state.stopped().missingCounts();
-    silentLinks = state.stopped().silentLinks();
+    stoppedLinks = stopped.directedLinks();
+    busyLinks = stopped.busyLinks();
+    missingCounts = stopped.missingCounts();
+    silentLinks = stopped.silentLinks();
     context = observation.context();
     topology = context.topology();
     state.watchlist().listOpenAlarms().alarms().forEach(alarm -> impairedLinks.set(alarm.link()));
@@ -88,8 +100,8 @@ final class LinkClassifier {
         .flatMap(link -> IntStream.of(2 * link, 2 * link + 1))
         .map(topology::getSourceDevice)
         .forEach(maskedDevices::set);
-    expectedByGroup = new float[4 * topology.getSwitchCount()];
-    observedByGroup = new float[4 * topology.getSwitchCount()];
+    this.expectedByGroup = expectedByGroup;
+    this.observedByGroup = observedByGroup;
     minExpectedCount =
         computeMinExpectedCount(topology.getDirectedLinkCount())
             * observation.counts().getTraceStride();
@@ -116,7 +128,22 @@ final class LinkClassifier {
       return UnmonitoredLinks.ofAll(
           topology.getLinkCount(), hasRecords ? Cause.INCOMPLETE_WINDOW : Cause.NO_RECORDS);
     }
-    return new LinkClassifier(observation, records, state, positions).groupLinks();
+    float[] expectedByGroup = new float[4 * topology.getSwitchCount()];
+    float[] observedByGroup = new float[expectedByGroup.length];
+    Function<StoppedLinks, LinkClassifier> createClassifier =
+        stopped -> new LinkClassifier(observation, records, state, positions, stopped, expectedByGroup, observedByGroup);
+    createClassifier.apply(state.stopped()).sumGroups();
+    Parallelism parallelism = observation.parallelism();
+    List<ClassifiedRange> ranges =
+        parallelism.mapRanges(
+            topology.getLinkCount(),
+            Math.max(MIN_LINKS_PER_TASK, Math.ceilDiv(topology.getLinkCount(), parallelism.threadCount())),
+            (firstLink, endLink) -> {
+              StoppedLinks stopped = state.stopped().copyRange(firstLink, endLink);
+              return new ClassifiedRange(stopped, createClassifier.apply(stopped).findCauses(firstLink, endLink));
+            });
+    state.stopped().replaceAll(ranges.stream().map(ClassifiedRange::stopped).toList());
+    return groupLinks(topology, ranges);
   }
 
   /** Returns the least mean count from which one window can show that records have stopped. */
@@ -130,16 +157,22 @@ final class LinkClassifier {
         * WINDOWS_PER_MINUTE;
   }
 
-  private UnmonitoredLinks groupLinks() {
-    for (int directedLink = 0; directedLink < topology.getDirectedLinkCount(); directedLink++) {
-      // The flows of a drained link move to the others of its group.
-      int group = getGroup(directedLink);
-      expectedByGroup[group] +=
-          observation.isUnobserved(directedLink >> 1) ? 0 : getMeanCount(directedLink);
-      observedByGroup[group] += getObservedCount(directedLink);
-    }
-    Map<Cause, BitSet> linksByCause = new EnumMap<>(Cause.class);
+  private void sumGroups() {
     for (int link = 0; link < topology.getLinkCount(); link++) {
+      loadCounts(link);
+      // The flows of a drained link move to the others of its group.
+      int group = getGroup(2 * link);
+      boolean isUnobserved = observation.isUnobserved(link);
+      for (int direction = 0; direction < 2; direction++) {
+        expectedByGroup[group + direction] += isUnobserved ? 0 : meanCounts[direction];
+        observedByGroup[group + direction] += observedCounts[direction];
+      }
+    }
+  }
+
+  private Map<Cause, BitSet> findCauses(int firstLink, int endLink) {
+    Map<Cause, BitSet> linksByCause = new EnumMap<>(Cause.class);
+    for (int link = firstLink; link < endLink; link++) {
       Cause cause = findCause(link);
       if ((cause == Cause.STOPPED_RECORDS || cause == Cause.ONE_DIRECTION) && isStandby(link)) {
         cause =
@@ -150,6 +183,14 @@ final class LinkClassifier {
       if (cause != null) {
         linksByCause.computeIfAbsent(cause, _ -> new BitSet()).set(link);
       }
+    }
+    return linksByCause;
+  }
+
+  private static UnmonitoredLinks groupLinks(Topology topology, List<ClassifiedRange> ranges) {
+    Map<Cause, BitSet> linksByCause = new EnumMap<>(Cause.class);
+    for (ClassifiedRange range : ranges) {
+      range.linksByCause.forEach((cause, links) -> linksByCause.computeIfAbsent(cause, _ -> new BitSet()).or(links));
     }
     List<UnmonitoredLinks.Group> groups = new ArrayList<>();
     linksByCause.forEach(
@@ -173,6 +214,7 @@ final class LinkClassifier {
           ? Cause.MAINTENANCE
           : Cause.UNKNOWN_ROUTES;
     }
+    loadCounts(link);
     float observedCount = getObservedCount(2 * link) + getObservedCount(2 * link + 1);
     // A sample of the traces can miss all records of a link between switches.
     boolean isSampled = !topology.isHostLink(link) && observation.counts().getTraceStride() > 1;
@@ -340,17 +382,22 @@ final class LinkClassifier {
     return upwardGroup + (directedLink & 1);
   }
 
-  private float getObservedCount(int directedLink) {
+  private void loadCounts(int link) {
     boolean isNearMask =
-        maskedDevices.get(topology.getSourceDevice(directedLink))
-            || maskedDevices.get(topology.getTargetDevice(directedLink));
-    return observation
-        .counts()
-        .getExposure(
-            directedLink >> 1, directedLink & 1, isNearMask ? Severity.STALLED : Severity.MILD);
+        maskedDevices.get(topology.getSourceDevice(2 * link))
+            || maskedDevices.get(topology.getTargetDevice(2 * link));
+    for (int direction = 0; direction < 2; direction++) {
+      observedCounts[direction] =
+          observation.counts().getExposure(link, direction, isNearMask ? Severity.STALLED : Severity.MILD);
+      meanCounts[direction] = observation.baselines().getMeanExposure(2 * link + direction, Severity.MILD);
+    }
+  }
+
+  private float getObservedCount(int directedLink) {
+    return observedCounts[directedLink & 1];
   }
 
   private float getMeanCount(int directedLink) {
-    return observation.baselines().getMeanExposure(directedLink, Severity.MILD);
+    return meanCounts[directedLink & 1];
   }
 }

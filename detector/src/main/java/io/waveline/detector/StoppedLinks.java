@@ -50,6 +50,36 @@ record StoppedLinks(
     silentLinks.writeTo(writer);
   }
 
+  /** Returns a copy with only the links from {@code firstLink} up to {@code endLink}. */
+  StoppedLinks copyRange(int firstLink, int endLink) {
+    return new StoppedLinks(
+        copyBits(directedLinks, 2 * firstLink, 2 * endLink),
+        copyBits(busyLinks, 2 * firstLink, 2 * endLink),
+        new Int2DoubleRBTreeMap(missingCounts.subMap(2 * firstLink, 2 * endLink)),
+        new SilentLinks(
+            copyBits(silentLinks.lowBits(), firstLink, endLink),
+            copyBits(silentLinks.highBits(), firstLink, endLink)));
+  }
+
+  /** Replaces the state by the union of the disjoint {@code ranges}. */
+  void replaceAll(List<StoppedLinks> ranges) {
+    List.of(directedLinks, busyLinks, silentLinks.lowBits(), silentLinks.highBits()).forEach(BitSet::clear);
+    missingCounts.clear();
+    for (StoppedLinks range : ranges) {
+      directedLinks.or(range.directedLinks);
+      busyLinks.or(range.busyLinks);
+      missingCounts.putAll(range.missingCounts);
+      silentLinks.lowBits().or(range.silentLinks.lowBits());
+      silentLinks.highBits().or(range.silentLinks.highBits());
+    }
+  }
+
+  private static BitSet copyBits(BitSet source, int firstBit, int endBit) {
+    BitSet copy = source.get(0, endBit);
+    copy.clear(0, firstBit);
+    return copy;
+  }
+
   StoppedLinks changeTopology(Topology previous, Topology current) {
     return new StoppedLinks(
         renumberLinks(directedLinks, previous, current),

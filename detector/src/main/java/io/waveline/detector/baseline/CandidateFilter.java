@@ -44,7 +44,7 @@ public final class CandidateFilter {
   private final byte[] statistics;
   private final double entryScore;
   private final List<Hit> hits = new ArrayList<>();
-  private final double[] lines = new double[UNCACHED_SLOT + 2];
+  private final double[] lines = new double[UNCACHED_SLOT + 2 * BAND_COUNT];
   private final double[] ratios = new double[BAND_COUNT];
   private final double[] sums = new double[LinkBaselines.FILTER_STATISTIC_COUNT];
 
@@ -137,17 +137,36 @@ public final class CandidateFilter {
   private void computeLogRatios(int link, int channel, boolean isHostLink) {
     double multiplicity = counts.getMultiplicity(link, channel);
     boolean isTypical = multiplicity == 1 && !model.hasExcess(link);
-    for (int band = 0; band < BAND_COUNT; band++) {
-      float exposure = counts.getExposure(link, channel, band);
-      int slot = UNCACHED_SLOT;
-      if (isTypical && exposure < CACHED_EXPOSURE_COUNT && exposure == (int) exposure) {
-        slot = 2 * ((2 * (int) exposure + (isHostLink ? 0 : 1)) * BAND_COUNT + band);
+    // The first three bands have one exposure, and so adjacent slots.
+    float exposure = counts.getExposure(link, channel, Severity.MILD);
+    int slot = findSlot(isTypical, exposure, isHostLink);
+    if (slot == UNCACHED_SLOT || lines[slot] == 0) {
+      for (int band = 0; band < Severity.STALLED; band++) {
+        computeLine(link, channel, band, exposure, multiplicity, slot + 2 * band);
       }
-      if (slot == UNCACHED_SLOT || lines[slot] == 0) {
-        computeLine(link, channel, band, exposure, multiplicity, slot);
-      }
-      ratios[band] = counts.getOutlierCount(link, channel, band) * lines[slot] - lines[slot + 1];
     }
+    evaluateLine(link, channel, Severity.MILD, slot);
+    evaluateLine(link, channel, Severity.MEDIUM, slot);
+    evaluateLine(link, channel, Severity.SEVERE, slot);
+
+    exposure = counts.getExposure(link, channel, Severity.STALLED);
+    slot = findSlot(isTypical, exposure, isHostLink);
+    if (slot == UNCACHED_SLOT || lines[slot + 2 * Severity.STALLED] == 0) {
+      computeLine(link, channel, Severity.STALLED, exposure, multiplicity, slot + 2 * Severity.STALLED);
+    }
+    evaluateLine(link, channel, Severity.STALLED, slot);
+  }
+
+  /** Returns the slot of the first band's line. */
+  private static int findSlot(boolean isTypical, float exposure, boolean isHostLink) {
+    return isTypical && exposure < CACHED_EXPOSURE_COUNT && exposure == (int) exposure
+        ? 2 * BAND_COUNT * (2 * (int) exposure + (isHostLink ? 0 : 1))
+        : UNCACHED_SLOT;
+  }
+
+  private void evaluateLine(int link, int channel, int band, int firstSlot) {
+    int slot = firstSlot + 2 * band;
+    ratios[band] = counts.getOutlierCount(link, channel, band) * lines[slot] - lines[slot + 1];
   }
 
   /** The ratio is linear in the outlier count: stores its slope and its cost at {@code slot}. */

@@ -6,6 +6,7 @@ import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
+import io.waveline.window.Parallelism;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -62,7 +63,9 @@ public final class NullModel {
   private final LinkBaselines baselines;
   private final double[] levelRates = new double[Severity.LEVEL_COUNT];
   private final double[] bandRates = new double[BAND_COUNT];
-  private final float[] excessRates;
+
+  /** For each of {@link #excessLinks}: its rates by direction and band. */
+  private final Int2ObjectOpenHashMap<float[]> excessRatesByLink = new Int2ObjectOpenHashMap<>();
 
   /** By band: the rate among the flows that avoid one of the {@link SpreadFaults}, or 1. */
   private final double[] maxBandRates = {1, 1, 1, 1};
@@ -80,18 +83,17 @@ public final class NullModel {
   private double arrivalFactor = 1;
   private double loadFactor = 1;
 
-  public NullModel(Topology topology, FabricRates pooled, LinkBaselines baselines) {
+  public NullModel(Topology topology, FabricRates pooled, LinkBaselines baselines, Parallelism parallelism) {
     this.topology = topology;
     this.pooled = pooled;
     hostCount = topology.getHostLinkCount();
     this.baselines = baselines;
-    excessRates = new float[topology.getDirectedLinkCount() * BAND_COUNT];
     for (int band = 0; band < BAND_COUNT; band++) {
       bandRates[band] = pooled.getBandRate(band);
     }
-    for (int directedLink = 0; directedLink < topology.getDirectedLinkCount(); directedLink++) {
-      estimateExcess(directedLink);
-    }
+    parallelism.mapRanges(topology.getLinkCount(), LinkBaselines.LINKS_PER_TASK, this::estimateExcesses)
+        .forEach(excessRatesByLink::putAll);
+    excessRatesByLink.keySet().intStream().forEach(excessLinks::set);
   }
 
   /** Returns the rate of {@code band} on a typical link, tolerance included. */
@@ -209,10 +211,10 @@ public final class NullModel {
     if (!hasExcess(link)) {
       return 0;
     }
-    int offset = 2 * link * BAND_COUNT + band;
+    float[] excessRates = excessRatesByLink.get(link);
     return channel < 2
-        ? excessRates[offset + channel * BAND_COUNT]
-        : Math.max(excessRates[offset], excessRates[offset + BAND_COUNT]);
+        ? excessRates[band + channel * BAND_COUNT]
+        : Math.max(excessRates[band], excessRates[band + BAND_COUNT]);
   }
 
   boolean hasExcess(int link) {
@@ -248,14 +250,14 @@ public final class NullModel {
    */
   public BitSet findSlowHostLinks() {
     BitSet links = new BitSet();
-    for (int directedLink = 0; directedLink < 2 * hostCount; directedLink++) {
-      int offset = directedLink * BAND_COUNT;
-      if (hasExcess(directedLink >> 1)
-          && excessRates[offset + Severity.MEDIUM]
-                  + excessRates[offset + Severity.SEVERE]
-                  + excessRates[offset + Severity.STALLED]
-              > SLOW_HOST_RATE) {
-        links.set(directedLink >> 1);
+    for (int link = excessLinks.nextSetBit(0); link >= 0 && link < hostCount; link = excessLinks.nextSetBit(link + 1)) {
+      for (int direction = 0; direction < 2; direction++) {
+        if (getExcessRate(link, direction, Severity.MEDIUM)
+                + getExcessRate(link, direction, Severity.SEVERE)
+                + getExcessRate(link, direction, Severity.STALLED)
+            > SLOW_HOST_RATE) {
+          links.set(link);
+        }
       }
     }
     return links.cardinality() <= MAX_SLOW_HOST_SHARE * topology.getHostLinkCount()
@@ -325,7 +327,7 @@ public final class NullModel {
     IntToDoubleFunction mildRates =
         directedLink ->
             bandRates[Severity.MILD]
-                + excessRates[directedLink * BAND_COUNT] / MIN_TOLERANCES[Severity.MILD];
+                + getExcessRate(directedLink >> 1, directedLink & 1, Severity.MILD) / MIN_TOLERANCES[Severity.MILD];
     if (pooled.getAge() >= MIN_HETEROGENEITY_AGE) {
       pooled.hostHeterogeneity.learnWindow(counts, mildRates, ignoredLinks, 0, hostCount);
       pooled.coreHeterogeneity.learnWindow(
@@ -363,16 +365,32 @@ public final class NullModel {
     return exposure > 0 ? (count - Math.sqrt(count)) / exposure : 0;
   }
 
+  private Int2ObjectOpenHashMap<float[]> estimateExcesses(int firstLink, int endLink) {
+    Int2ObjectOpenHashMap<float[]> ratesByLink = new Int2ObjectOpenHashMap<>();
+    float[] rates = new float[2 * BAND_COUNT];
+    for (int link = firstLink; link < endLink; link++) {
+      boolean hasExcess = estimateExcess(2 * link, rates);
+      if (estimateExcess(2 * link + 1, rates) || hasExcess) {
+        ratesByLink.put(link, rates);
+        rates = new float[rates.length];
+      }
+    }
+    return ratesByLink;
+  }
+
   /**
    * Tests the baseline's outliers against the fabric's rate, less one so that no single flow
    * counts.
    */
-  private void estimateExcess(int directedLink) {
+  private boolean estimateExcess(int directedLink, float[] excessRates) {
     int age = baselines.getAge(directedLink >> 1);
-    int offset = directedLink * BAND_COUNT;
+    int offset = (directedLink & 1) * BAND_COUNT;
     boolean hasExcess = false;
     for (int band = 0; band < BAND_COUNT; band++) {
       double count = baselines.getMeanOutlierCount(directedLink, band) * age;
+      if (count <= 1) {
+ continue;
+}
       double exposure = baselines.getMeanExposure(directedLink, band) * age;
       double expected = exposure * bandRates[band];
       // The Gaussian approximation bounds the evidence, and saves nearly all logarithms.
@@ -386,7 +404,6 @@ public final class NullModel {
       }
     }
     if (hasExcess) {
-      excessLinks.set(directedLink >> 1);
       float mild = excessRates[offset + Severity.MILD];
       float medium = excessRates[offset + Severity.MEDIUM];
       float severe = excessRates[offset + Severity.SEVERE];
@@ -398,5 +415,6 @@ public final class NullModel {
               severe,
               Math.max(medium, ADJACENT_BAND_SHARE) * excessRates[offset + Severity.MEDIUM]);
     }
+    return hasExcess;
   }
 }

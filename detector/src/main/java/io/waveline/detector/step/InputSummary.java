@@ -22,6 +22,9 @@ record InputSummary(
     RejectedMessages rejected,
     RemoteRecords remoteRecords) {
   static InputSummary merge(List<InputSummary> parts) {
+    if (parts.size() == 1) {
+ return parts.getFirst();
+}
     SflowHistory changedAgents = new SflowHistory();
     RejectedMessages rejected = new RejectedMessages();
     RemoteRecords remoteRecords = new RemoteRecords();

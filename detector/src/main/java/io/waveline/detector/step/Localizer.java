@@ -16,6 +16,7 @@ import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.verdict.Verdict;
 import io.waveline.window.verdict.WindowLine;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class Localizer {
   private final CoverageEstimator coverageEstimator;
   private final SflowHistory sflowHistory;
   private final Detector detector;
+  private final Parallelism parallelism;
   private final BinaryWriter digestInput = new BinaryWriter();
   private final byte[] previousCheckpoint;
 
@@ -68,9 +70,15 @@ public final class Localizer {
           "the checkpoint ends at %d ms but the window starts at %d ms"
               .formatted(previous.getEndMs(), context.startMs()));
     }
-    coverageEstimator = CoverageEstimator.readFrom(previous);
+    this.parallelism = parallelism;
+    Map.Entry<Detector, CoverageEstimator> decoded =
+        parallelism.combineResults(
+            () -> new Detector(context, previous, parallelism, policy),
+            () -> CoverageEstimator.readFrom(previous),
+            Map::entry);
+    detector = decoded.getKey();
+    coverageEstimator = decoded.getValue();
     sflowHistory = SflowHistory.readCheckpoint(previous, coverageEstimator);
-    detector = new Detector(context, previous, parallelism, policy);
 
     BinaryWriter writer =
         new BinaryWriter().writeBoolean(true).writeBytes(detector.getFirstQuery());
@@ -174,9 +182,8 @@ public final class Localizer {
     }
     Checkpoint next = new Checkpoint(context.getEndMs());
     next.writeSection(IdleWindows.SECTION, writer -> writer.writeVarLong(emptyWindowCount));
-    coverageEstimator.writeTo(next);
     sflowHistory.writeCheckpoint(next);
-    detector.writeTo(next);
+    parallelism.runTasks(() -> detector.writeTo(next), () -> coverageEstimator.writeTo(next));
     byte[] checkpoint = next.encode();
 
     WindowLine line =

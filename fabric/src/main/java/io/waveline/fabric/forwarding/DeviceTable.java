@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,5 +91,13 @@ public final class DeviceTable {
 
   boolean isRouted(int directedLink) {
     return Arrays.binarySearch(routedLinks, directedLink) >= 0;
+  }
+
+  void addRoutedLinks(BitSet target) {
+    for (int directedLink : routedLinks) {
+      if (directedLink >= 0) {
+        target.set(directedLink);
+      }
+    }
   }
 }

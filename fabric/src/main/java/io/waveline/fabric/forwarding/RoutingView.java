@@ -21,6 +21,9 @@ public final class RoutingView {
   private final BitSet verifiedSwitches;
   private final MemberPredictor predictor;
 
+  /** Computed on first use, for the passes over all links. */
+  private volatile @Nullable BitSet routedLinks;
+
   RoutingView(
       Topology topology,
       long fromMs,
@@ -124,8 +127,19 @@ public final class RoutingView {
    */
   public boolean isRouted(int directedLink) {
     return topology.isHostLink(directedLink >> 1)
-        || forwarding.tables()[topology.getSourceDevice(directedLink)].isRouted(
-            topology.getBundles().getLeader(directedLink));
+        || getRoutedLinks().get(topology.getBundles().getLeader(directedLink));
+  }
+
+  private BitSet getRoutedLinks() {
+    BitSet links = routedLinks;
+    if (links == null) {
+      links = new BitSet(topology.getDirectedLinkCount());
+      for (DeviceTable table : forwarding.tables()) {
+        table.addRoutedLinks(links);
+      }
+      routedLinks = links;
+    }
+    return links;
   }
 
   /**
