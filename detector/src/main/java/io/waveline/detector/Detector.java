@@ -48,7 +48,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -122,8 +121,9 @@ public final class Detector {
     this.policy = policy;
     this.parallelism = parallelism;
     this.context = context;
-    this.state = DetectorState.readFrom(previous, context);
-    model = new NullModel(context.topology(), this.state.rates(), this.state.baselines());
+    this.state = DetectorState.readFrom(previous, context, parallelism);
+    model =
+        new NullModel(context.topology(), this.state.rates(), this.state.baselines(), parallelism);
     slowHostLinks = model.findSlowHostLinks();
     outsideLoad = OutsideLoad.readFrom(previous);
     hashes = HashLearner.readFrom(previous, context);
@@ -220,11 +220,7 @@ public final class Detector {
     if (isComplete) {
       int[] countsByPort = new int[1 << 16];
       statistics.forEachCounter(
-          (key, count) -> {
-            if (Statistic.SAMPLED_PORT.isKindOf(key)) {
-              countsByPort[(int) key] = (int) count;
-            }
-          });
+          Statistic.SAMPLED_PORT, (port, count) -> countsByPort[port] = (int) count);
       state.ports().learnWindow(countsByPort, statistics.get(Statistic.SAMPLED_RECORDS.getKey()));
     }
   }
@@ -385,21 +381,17 @@ public final class Detector {
             state.watchlist()::containsLink,
             observation);
     Lifecycle lifecycle = new Lifecycle(state.watchlist(), observation, positions, isComplete);
-    Map.Entry<Inference, Diagnostics> results =
-        parallelism.combineResults(
-            () ->
-                Inference.runStages(
-                    state.watchlist(), lifecycle, policy, observation, window.query, summary),
-            () -> createDiagnostics(true, window),
-            Map::entry);
-    Inference inference = results.getKey();
+    Inference inference =
+        Inference.runStages(
+            state.watchlist(), lifecycle, policy, observation, window.query, summary);
+    // It reads the open alarms, so it must not overlap the inference.
+    Diagnostics diagnostics = createDiagnostics(true, window);
     inference.freezer().clearHostBaselines();
     Reports reports = inference.reports();
     BitSet slowHostLinks = listSlowHostLinks();
     Findings allFindings = reports.createFindings(slowHostLinks);
     Findings findings = allFindings.truncateLists(Findings.MAX_LINE_COUNT);
-    Details details =
-        reports.createDetails(results.getValue()).withFindings(allFindings, slowHostLinks);
+    Details details = reports.createDetails(diagnostics).withFindings(allFindings, slowHostLinks);
 
     outsideLoad.addWindow(window.statistics, context.topology(), isComplete);
     Detection result =

@@ -25,6 +25,7 @@ import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.OpenAlarms;
 import io.waveline.window.checkpoint.Section;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -68,13 +69,22 @@ record DetectorState(
   private static final Section BASELINES = new Section("link_baselines", 1);
 
   /** Decodes the state for the context's topology. A component without its section starts anew. */
-  static DetectorState readFrom(Checkpoint checkpoint, WindowContext context) {
+  static DetectorState readFrom(
+      Checkpoint checkpoint, WindowContext context, Parallelism parallelism) {
     Topology topology = context.topology();
     Topology previous = context.previousTopology();
     HostOffsets hosts =
         checkpoint
             .readSection(HOSTS, HostOffsets::readFrom)
             .orElseGet(() -> new HostOffsets(previous.getHostLinkCount()));
+    Map.Entry<LinkBaselines, ExportProfile> tables =
+        parallelism.combineResults(
+            () ->
+                checkpoint
+                    .readSection(BASELINES, LinkBaselines::readFrom)
+                    .orElseGet(() -> new LinkBaselines(previous.getLinkCount())),
+            () -> readExports(checkpoint),
+            Map::entry);
     DetectorState state =
         new DetectorState(
             checkpoint.readSection(TRAFFIC, RecentTraffic::readFrom).orElseGet(RecentTraffic::new),
@@ -84,7 +94,7 @@ record DetectorState(
                 .or(() -> checkpoint.readSection(FIRST_PEERS, PeerModel::readFirstVersion))
                 .orElseGet(PeerModel::new),
             checkpoint.readSection(RATES, FabricRates::readFrom).orElseGet(FabricRates::new),
-            readExports(checkpoint),
+            tables.getValue(),
             checkpoint
                 .readAnyVersion(WATCHLIST, Watchlist::readFrom)
                 .or(
@@ -94,9 +104,7 @@ record DetectorState(
                             .map(Watchlist::restoreAlarms))
                 .orElseGet(Watchlist::new),
             hosts,
-            checkpoint
-                .readSection(BASELINES, LinkBaselines::readFrom)
-                .orElseGet(() -> new LinkBaselines(previous.getLinkCount())),
+            tables.getKey(),
             checkpoint
                 .readAnyVersion(REFERENCES, ReferenceBaselines::readFrom)
                 .orElseGet(() -> ReferenceBaselines.create(hosts)),

@@ -17,7 +17,8 @@ import io.waveline.window.verdict.Diagnostics.UncoveredLink;
 import io.waveline.window.verdict.HashReport;
 import io.waveline.window.verdict.InputProblem;
 import io.waveline.window.verdict.Rounding;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -110,7 +111,8 @@ final class DiagnosticsBuilder {
       }
     }
     List<UncoveredLink> uncoveredLinks =
-        sparsestLinks.longStream()
+        sparsestLinks
+            .longStream()
             .mapToObj(
                 packed ->
                     new UncoveredLink(

@@ -7,6 +7,7 @@ import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.fabric.Topology;
+import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import io.waveline.window.verdict.Diagnostics.RecordCounts;
 import io.waveline.window.verdict.LinkSet;
@@ -19,7 +20,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.waveline.window.Parallelism;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -81,8 +81,13 @@ final class LinkClassifier {
 
   /** Classifies a range of the links, whose state is {@code stopped}, on one thread. */
   private LinkClassifier(
-      Observation observation, RecordCounts records, DetectorState state, Positions positions,
-      StoppedLinks stopped, float[] expectedByGroup, float[] observedByGroup) {
+      Observation observation,
+      RecordCounts records,
+      DetectorState state,
+      Positions positions,
+      StoppedLinks stopped,
+      float[] expectedByGroup,
+      float[] observedByGroup) {
     this.observation = observation;
     this.records = records;
     this.positions = positions;
@@ -131,16 +136,21 @@ final class LinkClassifier {
     float[] expectedByGroup = new float[4 * topology.getSwitchCount()];
     float[] observedByGroup = new float[expectedByGroup.length];
     Function<StoppedLinks, LinkClassifier> createClassifier =
-        stopped -> new LinkClassifier(observation, records, state, positions, stopped, expectedByGroup, observedByGroup);
+        stopped ->
+            new LinkClassifier(
+                observation, records, state, positions, stopped, expectedByGroup, observedByGroup);
     createClassifier.apply(state.stopped()).sumGroups();
     Parallelism parallelism = observation.parallelism();
     List<ClassifiedRange> ranges =
         parallelism.mapRanges(
             topology.getLinkCount(),
-            Math.max(MIN_LINKS_PER_TASK, Math.ceilDiv(topology.getLinkCount(), parallelism.threadCount())),
+            Math.max(
+                MIN_LINKS_PER_TASK,
+                Math.ceilDiv(topology.getLinkCount(), parallelism.threadCount())),
             (firstLink, endLink) -> {
               StoppedLinks stopped = state.stopped().copyRange(firstLink, endLink);
-              return new ClassifiedRange(stopped, createClassifier.apply(stopped).findCauses(firstLink, endLink));
+              return new ClassifiedRange(
+                  stopped, createClassifier.apply(stopped).findCauses(firstLink, endLink));
             });
     state.stopped().replaceAll(ranges.stream().map(ClassifiedRange::stopped).toList());
     return groupLinks(topology, ranges);
@@ -190,7 +200,8 @@ final class LinkClassifier {
   private static UnmonitoredLinks groupLinks(Topology topology, List<ClassifiedRange> ranges) {
     Map<Cause, BitSet> linksByCause = new EnumMap<>(Cause.class);
     for (ClassifiedRange range : ranges) {
-      range.linksByCause.forEach((cause, links) -> linksByCause.computeIfAbsent(cause, _ -> new BitSet()).or(links));
+      range.linksByCause.forEach(
+          (cause, links) -> linksByCause.computeIfAbsent(cause, _ -> new BitSet()).or(links));
     }
     List<UnmonitoredLinks.Group> groups = new ArrayList<>();
     linksByCause.forEach(
@@ -388,8 +399,11 @@ final class LinkClassifier {
             || maskedDevices.get(topology.getTargetDevice(2 * link));
     for (int direction = 0; direction < 2; direction++) {
       observedCounts[direction] =
-          observation.counts().getExposure(link, direction, isNearMask ? Severity.STALLED : Severity.MILD);
-      meanCounts[direction] = observation.baselines().getMeanExposure(2 * link + direction, Severity.MILD);
+          observation
+              .counts()
+              .getExposure(link, direction, isNearMask ? Severity.STALLED : Severity.MILD);
+      meanCounts[direction] =
+          observation.baselines().getMeanExposure(2 * link + direction, Severity.MILD);
     }
   }
 

@@ -6,6 +6,7 @@ import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2DoubleRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleSortedMap;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * The directed links whose records have stopped and not returned, which baselines soon forget.
@@ -63,7 +64,8 @@ record StoppedLinks(
 
   /** Replaces the state by the union of the disjoint {@code ranges}. */
   void replaceAll(List<StoppedLinks> ranges) {
-    List.of(directedLinks, busyLinks, silentLinks.lowBits(), silentLinks.highBits()).forEach(BitSet::clear);
+    List.of(directedLinks, busyLinks, silentLinks.lowBits(), silentLinks.highBits())
+        .forEach(BitSet::clear);
     missingCounts.clear();
     for (StoppedLinks range : ranges) {
       directedLinks.or(range.directedLinks);

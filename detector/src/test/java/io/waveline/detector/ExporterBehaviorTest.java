@@ -11,6 +11,7 @@ import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.detector.rounds.ExporterCorrection;
 import io.waveline.flow.FlowRecord;
+import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.verdict.Diagnostics;
@@ -409,7 +410,7 @@ class ExporterBehaviorTest {
     }
     WindowContext context = fabric.createContext();
     assertThat(
-            DetectorState.readFrom(Checkpoint.decode(fabric.checkpoint), context)
+            DetectorState.readFrom(Checkpoint.decode(fabric.checkpoint), context, Parallelism.NONE)
                 .exports()
                 .getExporters()
                 .createCorrections(context.topology())

@@ -4,6 +4,7 @@ import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
 import io.waveline.detector.offline.WindowAnalyzer;
 import io.waveline.detector.step.WindowResult;
+import io.waveline.detector.step.WindowWorker;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
@@ -21,6 +22,7 @@ import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
+import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import io.waveline.window.WindowMaintenance;
 import io.waveline.window.verdict.InputProblem;
@@ -74,6 +76,7 @@ final class TestFabric {
   boolean isVerified;
 
   int workerCount = 1;
+  Parallelism parallelism = Parallelism.NONE;
   AnalysisSettings settings = AnalysisSettings.DEFAULT;
 
   /** Multiplies the speeds in the inventory. */
@@ -364,7 +367,8 @@ final class TestFabric {
     WindowContext context = createContext();
     WindowResult result =
         workerCount == 1
-            ? WindowAnalyzer.analyze(context, checkpoint, batches.getFirst())
+            ? new WindowAnalyzer(parallelism)
+                .analyzeWindow(context, checkpoint, batches, WindowWorker::addBatch)
             : streamedWindows.analyzeWindow(context, history, checkpoint, batches);
     previousTopology = context.topology();
     checkpoint = result.checkpoint();

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.fabric.EcmpHash;
 import io.waveline.flow.FlowRecord;
+import io.waveline.window.Parallelism;
 import io.waveline.window.verdict.UnmonitoredLinks;
 import io.waveline.window.verdict.UnmonitoredLinks.Cause;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
@@ -140,6 +142,23 @@ class UnmonitoredLinksTest {
     assertThat(fabric.verdicts.getLast().details().diagnostics().unmonitored().groups()).isEmpty();
     fabric.isGenerated = flow -> !flow.hasHost(0);
     assertThat(countLinksAfter(1)).isEqualTo(Map.of(Cause.STOPPED_RECORDS, 1));
+  }
+
+  @Test
+  void classifiesANewlyImpairedLinkAlikeInEitherOrderOfTheLocalizersTasks() {
+    TestFabric reordered = new TestFabric();
+    // The executor runs all later tasks before the caller starts the first.
+    reordered.parallelism = new Parallelism(Runnable::run, 2);
+    for (TestFabric run : List.of(fabric, reordered)) {
+      run.runWindows(12, HEALTHY);
+      run.isGenerated =
+          flow -> !flow.hasHost(0) || flow.key.sourcePort() % 20 == 0 || run.verdicts.size() < 14;
+      run.runWindows(4, TestFabric.delayFlows(flow -> flow.hasHost(0)));
+    }
+
+    assertThat(fabric.verdicts).anyMatch(verdict -> !verdict.alarmChanges().isEmpty());
+    assertThat(reordered.verdicts.stream().map(verdict -> verdict.window().digest()))
+        .isEqualTo(fabric.verdicts.stream().map(verdict -> verdict.window().digest()).toList());
   }
 
   private static boolean isFirstHost(long address) {

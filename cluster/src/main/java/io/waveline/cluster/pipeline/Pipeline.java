@@ -272,8 +272,7 @@ public final class Pipeline {
     if (findLocalIndex(assignment.listParticipants()) >= 0
         && services.membership().getLocalAnalysisVersion() == state.getActiveAnalysisVersion()) {
       TreeNode treeNode =
-          new TreeNode(
-              services, channel, owner, analyses, assignment, attemptsSinceCommit++);
+          new TreeNode(services, channel, owner, analyses, assignment, attemptsSinceCommit++);
       participant =
           new Participant(services, channel, treeNode, counters, watchdog, skipPolicy, attempt);
     }

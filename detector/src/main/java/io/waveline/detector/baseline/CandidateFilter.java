@@ -152,7 +152,8 @@ public final class CandidateFilter {
     exposure = counts.getExposure(link, channel, Severity.STALLED);
     slot = findSlot(isTypical, exposure, isHostLink);
     if (slot == UNCACHED_SLOT || lines[slot + 2 * Severity.STALLED] == 0) {
-      computeLine(link, channel, Severity.STALLED, exposure, multiplicity, slot + 2 * Severity.STALLED);
+      computeLine(
+          link, channel, Severity.STALLED, exposure, multiplicity, slot + 2 * Severity.STALLED);
     }
     evaluateLine(link, channel, Severity.STALLED, slot);
   }

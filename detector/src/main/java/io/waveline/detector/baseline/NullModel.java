@@ -83,7 +83,8 @@ public final class NullModel {
   private double arrivalFactor = 1;
   private double loadFactor = 1;
 
-  public NullModel(Topology topology, FabricRates pooled, LinkBaselines baselines, Parallelism parallelism) {
+  public NullModel(
+      Topology topology, FabricRates pooled, LinkBaselines baselines, Parallelism parallelism) {
     this.topology = topology;
     this.pooled = pooled;
     hostCount = topology.getHostLinkCount();
@@ -91,7 +92,8 @@ public final class NullModel {
     for (int band = 0; band < BAND_COUNT; band++) {
       bandRates[band] = pooled.getBandRate(band);
     }
-    parallelism.mapRanges(topology.getLinkCount(), LinkBaselines.LINKS_PER_TASK, this::estimateExcesses)
+    parallelism
+        .mapRanges(topology.getLinkCount(), LinkBaselines.LINKS_PER_TASK, this::estimateExcesses)
         .forEach(excessRatesByLink::putAll);
     excessRatesByLink.keySet().intStream().forEach(excessLinks::set);
   }
@@ -250,7 +252,9 @@ public final class NullModel {
    */
   public BitSet findSlowHostLinks() {
     BitSet links = new BitSet();
-    for (int link = excessLinks.nextSetBit(0); link >= 0 && link < hostCount; link = excessLinks.nextSetBit(link + 1)) {
+    for (int link = excessLinks.nextSetBit(0);
+        link >= 0 && link < hostCount;
+        link = excessLinks.nextSetBit(link + 1)) {
       for (int direction = 0; direction < 2; direction++) {
         if (getExcessRate(link, direction, Severity.MEDIUM)
                 + getExcessRate(link, direction, Severity.SEVERE)
@@ -327,7 +331,8 @@ public final class NullModel {
     IntToDoubleFunction mildRates =
         directedLink ->
             bandRates[Severity.MILD]
-                + getExcessRate(directedLink >> 1, directedLink & 1, Severity.MILD) / MIN_TOLERANCES[Severity.MILD];
+                + getExcessRate(directedLink >> 1, directedLink & 1, Severity.MILD)
+                    / MIN_TOLERANCES[Severity.MILD];
     if (pooled.getAge() >= MIN_HETEROGENEITY_AGE) {
       pooled.hostHeterogeneity.learnWindow(counts, mildRates, ignoredLinks, 0, hostCount);
       pooled.coreHeterogeneity.learnWindow(
@@ -389,8 +394,8 @@ public final class NullModel {
     for (int band = 0; band < BAND_COUNT; band++) {
       double count = baselines.getMeanOutlierCount(directedLink, band) * age;
       if (count <= 1) {
- continue;
-}
+        continue;
+      }
       double exposure = baselines.getMeanExposure(directedLink, band) * age;
       double expected = exposure * bandRates[band];
       // The Gaussian approximation bounds the evidence, and saves nearly all logarithms.

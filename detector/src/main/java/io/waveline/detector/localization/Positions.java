@@ -10,13 +10,13 @@ import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.window.verdict.InputProblem;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -186,13 +186,14 @@ public final class Positions {
         });
     staleIfindexes.addProblems(problems);
     hosts.addProblems(problems, topology);
+    ParallelLinks parallel = ParallelLinks.of(topology);
     for (int device : UplinkOrders.findIrregularSwitches(topology)) {
       problems.addSubject(InputProblem.Kind.IRREGULAR_UPLINKS, topology.getDeviceName(device), 0);
     }
     for (int device = 0; device < topology.getSwitchCount(); device++) {
       if (!reportsEgress(device)
           && topology.getDevice(device).ecmpHash() != EcmpHash.OPAQUE
-          && hasUnconfirmedGroup(device)) {
+          && hasUnconfirmedGroup(device, parallel)) {
         problems.addSubject(
             InputProblem.Kind.UNCONFIRMED_ECMP_ORDER, topology.getDeviceName(device), 0);
       }
@@ -218,12 +219,12 @@ public final class Positions {
         .map(directedLink -> directedLink >> 1);
   }
 
-  private boolean hasUnconfirmedGroup(int device) {
-    ParallelLinks parallel = ParallelLinks.of(topology);
-    Set<Integer> groups = new HashSet<>();
+  private boolean hasUnconfirmedGroup(int device, ParallelLinks parallel) {
+    IntSet groups = new IntOpenHashSet(0);
     for (int port = 0; port < topology.getPortCount(device); port++) {
       int link = topology.getEgressLink(device, port);
       if (!topology.isHostLink(link >> 1)
+          && !parallel.isSoleLink(link)
           && !isVerified(link)
           && !groups.add(parallel.getSet(link)[0])) {
         return true;

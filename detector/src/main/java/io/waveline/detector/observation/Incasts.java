@@ -53,13 +53,10 @@ public final class Incasts {
    */
   public static Map<Integer, Double> findFloodedLinks(Observation observation) {
     Map<Integer, Double> utilizations = new TreeMap<>();
-    int directedLinkCount = observation.getTopology().getDirectedLinkCount();
-    for (int directedLink = 0; directedLink < directedLinkCount; directedLink++) {
-      double utilization = observation.getUtilization(directedLink);
-      if (isFlooded(directedLink, utilization, observation)) {
-        utilizations.merge(directedLink >> 1, utilization, Math::max);
-      }
-    }
+    observation
+        .findDirectedLinks(link -> isFlooded(link, observation.getUtilization(link), observation))
+        .forEach(
+            link -> utilizations.merge(link >> 1, observation.getUtilization(link), Math::max));
     return utilizations;
   }
 

@@ -23,8 +23,8 @@ record InputSummary(
     RemoteRecords remoteRecords) {
   static InputSummary merge(List<InputSummary> parts) {
     if (parts.size() == 1) {
- return parts.getFirst();
-}
+      return parts.getFirst();
+    }
     SflowHistory changedAgents = new SflowHistory();
     RejectedMessages rejected = new RejectedMessages();
     RemoteRecords remoteRecords = new RemoteRecords();

@@ -71,11 +71,9 @@ public final class MissingTraffic implements FaultSource {
   public void advanceWindow(Observation observation) {
 
     drops.entrySet().removeIf(entry -> entry.getValue().hasEnded(entry.getKey(), observation));
-    for (int link = 0; link < observation.getTopology().getDirectedLinkCount(); link++) {
-      if (VolumeDrop.hasDropped(link, observation)) {
-        drops.computeIfAbsent(link, key -> VolumeDrop.create(key, observation));
-      }
-    }
+    observation
+        .findDirectedLinks(link -> VolumeDrop.hasDropped(link, observation))
+        .forEach(link -> drops.computeIfAbsent(link, key -> VolumeDrop.create(key, observation)));
     measureRoutes(observation);
     if (observation.coverage().isComplete()) {
       restartReturnedLinks(observation);

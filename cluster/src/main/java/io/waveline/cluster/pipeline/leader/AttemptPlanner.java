@@ -173,7 +173,14 @@ final class AttemptPlanner {
     }
     return new Plan(
         new Assignment(
-            attempt, topologyHash, nodes, localizerIndex, shards, List.of(), StepFailures.NONE, live.stream().map(node -> node.member().zone()).toList()),
+            attempt,
+            topologyHash,
+            nodes,
+            localizerIndex,
+            shards,
+            List.of(),
+            StepFailures.NONE,
+            live.stream().map(node -> node.member().zone()).toList()),
         layout.cost(),
         previousCost);
   }

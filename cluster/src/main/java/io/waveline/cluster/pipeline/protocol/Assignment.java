@@ -55,7 +55,15 @@ public record Assignment(
       List<Shard> shards,
       List<SenderDelay> senderDelays,
       StepFailures stepFailures) {
-    this(attempt, topologyHash, nodes, localizerIndex, shards, senderDelays, stepFailures, List.of());
+    this(
+        attempt,
+        topologyHash,
+        nodes,
+        localizerIndex,
+        shards,
+        senderDelays,
+        stepFailures,
+        List.of());
   }
 
   public Assignment withHistory(List<SenderDelay> newDelays, StepFailures newFailures) {
@@ -90,13 +98,15 @@ public record Assignment(
         .forEachOrdered(
             index ->
                 groups
-                    .computeIfAbsent(zones.isEmpty() ? "" : zones.get(index), _ -> new ArrayList<>())
+                    .computeIfAbsent(
+                        zones.isEmpty() ? "" : zones.get(index), _ -> new ArrayList<>())
                     .add(nodes.get(index)));
     return List.copyOf(groups.values());
   }
 
   private IntStream listParticipantIndexes() {
-    return IntStream.concat(IntStream.of(localizerIndex), shards.stream().mapToInt(Shard::ownerIndex))
+    return IntStream.concat(
+            IntStream.of(localizerIndex), shards.stream().mapToInt(Shard::ownerIndex))
         .distinct();
   }
 
@@ -163,6 +173,6 @@ public record Assignment(
                     reader.readVarInt())),
         reader.readList(SenderDelay::readFrom),
         version == OLDEST_VERSION ? StepFailures.NONE : StepFailures.readFrom(reader),
- reader.getRemaining() > 0 ? reader.readList(BinaryReader::readString) : List.of());
+        reader.getRemaining() > 0 ? reader.readList(BinaryReader::readString) : List.of());
   }
 }

@@ -114,11 +114,12 @@ public final class TreeNode {
     this.analyses = analyses;
 
     List<List<Assignment.Node>> zones = assignment.groupParticipantsByZone();
-    List<Integer> participantIds = zones.stream().flatMap(List::stream).map(Assignment.Node::id).toList();
+    List<Integer> participantIds =
+        zones.stream().flatMap(List::stream).map(Assignment.Node::id).toList();
     TreePosition location =
-        TreePosition.locateInZones(participantIds.indexOf(services.localId()), zones.stream().map(List::size).toList());
-    this.childIds =
-        location.childIndexes().stream().map(participantIds::get).toList();
+        TreePosition.locateInZones(
+            participantIds.indexOf(services.localId()), zones.stream().map(List::size).toList());
+    this.childIds = location.childIndexes().stream().map(participantIds::get).toList();
     this.stragglerTimeoutMs =
         services.messenger().scaleTimeout(STRAGGLER_TIMEOUT_MS)
             + STRAGGLER_TIMEOUT_MS * failedAttemptCount / 2

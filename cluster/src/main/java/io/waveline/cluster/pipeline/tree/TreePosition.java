@@ -15,8 +15,8 @@ record TreePosition(List<Integer> childIndexes, int height) {
   private static final int MAX_FAN_OUT = 8;
 
   /**
-   * Locates participant {@code index} in a tree with one subtree for each zone, so that a zone sends
-   * one merged summary to another. The first zone's subtree has the root.
+   * Locates participant {@code index} in a tree with one subtree for each zone, so that a zone
+   * sends one merged summary to another. The first zone's subtree has the root.
    *
    * @param zoneSizes the lengths of the ranges of participants that share a zone
    */

@@ -33,7 +33,9 @@ class TreePositionTest {
   void connectsEachOtherZoneByOneEdge(int firstSize, int secondSize, int thirdSize) {
     List<Integer> sizes = List.of(firstSize, secondSize, thirdSize);
     int[] zones =
-        IntStream.range(0, 3).flatMap(zone -> IntStream.range(0, sizes.get(zone)).map(_ -> zone)).toArray();
+        IntStream.range(0, 3)
+            .flatMap(zone -> IntStream.range(0, sizes.get(zone)).map(_ -> zone))
+            .toArray();
     List<Integer> reached = new ArrayList<>(List.of(0));
     int crossingCount = 0;
     for (int index = 0; index < zones.length; index++) {
@@ -45,7 +47,8 @@ class TreePositionTest {
       }
     }
 
-    assertThat(reached.stream().sorted()).isEqualTo(IntStream.range(0, zones.length).boxed().toList());
+    assertThat(reached.stream().sorted())
+        .isEqualTo(IntStream.range(0, zones.length).boxed().toList());
     assertThat(crossingCount).isEqualTo(2);
   }
 }
