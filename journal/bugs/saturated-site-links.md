@@ -84,3 +84,9 @@ With all three, a member that loses power during the congestion has lost its sha
 **Cost.** In a cluster of several sites, a member that is cut off from the leader alone keeps its roles for 12 s more in the 20 s after an election.
 
 **Left.** If all members of a site are silent at once, they lose their shards: 2 of the 20 seeds had fewer than nine owners at some time in the last minute.
+
+## A sender's report in the first seconds
+
+Once copies stayed within a site, this workload saturated the links only briefly, and pings seldom showed congestion. In seed 1 a sender then reported two healthy owners
+as unreachable, 8 s after the restart, and both were excluded. Within 20 s of an election, one late ping on any link now counts as congestion. A cut link loses pings
+and delays none, so it does not start this.

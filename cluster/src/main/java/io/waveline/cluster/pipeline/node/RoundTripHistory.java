@@ -26,6 +26,10 @@ final class RoundTripHistory {
     return shortestMs >= MIN_SITE_ROUND_TRIP_MS;
   }
 
+  boolean hasDelayedPing() {
+    return delayedBits != 0;
+  }
+
   boolean isCongested() {
     return isRemote() && Integer.bitCount(Short.toUnsignedInt(delayedBits)) >= MIN_DELAYED_COUNT;
   }

@@ -57,6 +57,10 @@ public final class ZoneMonitor {
             && zones.values().stream()
                 .allMatch(
                     zone -> zone.silenceMs < SILENCE_TIMEOUT_MS && zone.roundTrips.isCongested());
+    // While a backlog is expected, the first retransmission on any link is enough.
+    isDropping |=
+        followsElection()
+            && zones.values().stream().anyMatch(zone -> zone.roundTrips.hasDelayedPing());
     congestionHoldMs =
         isDropping ? CONGESTION_HOLD_MS : Math.max(0, congestionHoldMs - NodeServices.TICK_MS);
   }
@@ -71,10 +75,13 @@ public final class ZoneMonitor {
    * fills the links sooner than pings can show it.
    */
   public boolean mayBeCongested() {
-    return isCongested()
-        || (termAgeMs < CONGESTION_HOLD_MS
-            && !zones.isEmpty()
-            && zones.values().stream().allMatch(zone -> zone.roundTrips.isRemote()));
+    return isCongested() || followsElection();
+  }
+
+  private boolean followsElection() {
+    return termAgeMs < CONGESTION_HOLD_MS
+        && !zones.isEmpty()
+        && zones.values().stream().allMatch(zone -> zone.roundTrips.isRemote());
   }
 
   public List<String> listUnreachableZones() {
