@@ -1,5 +1,7 @@
 package io.waveline.detector.inference;
 
+import io.waveline.detector.ports.HostPort;
+import java.util.OptionalInt;
 import static io.waveline.detector.attribution.causes.NumberFormatter.formatNumber;
 
 import io.waveline.detector.attribution.causes.Cause.Category;
@@ -63,6 +65,7 @@ final class SwitchAttribution {
         .lastingErrors()
         .map(attribution::concludeFromErrors)
         .or(attribution::concludeFromSpeed)
+        .or(attribution::concludeFromHost)
         .or(
             () ->
                 switches
@@ -106,6 +109,35 @@ final class SwitchAttribution {
                             formatNumber(
                                 observation.capacities().getSpeedGbps(candidate.getLink())),
                             formatNumber(speed.speedGbps()))));
+  }
+
+  /** Tells a silent or lossy host from its link, by the host's own counters. */
+  private Optional<Conclusion> concludeFromHost() {
+    Optional<HostPort> host = switches.ports.findHostPort(candidate.getLink(), topology);
+    if (host.isEmpty()
+        || ports.equals(LinkPorts.UNKNOWN)
+        || (flowConclusion.kind() != Kind.HOST_OR_LINK && flowConclusion.kind() != Kind.LINK_FAULT)) {
+      return Optional.empty();
+    }
+    long onsetMs = flowConclusion.onsetMs();
+    OptionalInt direction = host.get().findBlockedDirection(onsetMs);
+    if (direction.isPresent() && flowConclusion.symptom() == Symptom.BLACKHOLE) {
+      return Optional.of(
+          createPortFault(
+              Symptom.BLACKHOLE,
+              onsetMs,
+              direction.getAsInt(),
+              "the host runs and sends, but no frame arrives "
+                  + describeDirection(2 * candidate.getLink() + direction.getAsInt())));
+    }
+    return host.get().findDiscardRate(onsetMs).stream()
+        .mapToObj(
+            rate ->
+                replaceCause(
+                    Kind.HOST_OR_LINK,
+                    "the host itself drops %s%% of the packets that it receives".formatted(formatNumber(100 * rate))))
+        .filter(_ -> !describeLoadSince(onsetMs).hasFullDirection())
+        .findAny();
   }
 
   private Optional<Conclusion> concludeFromSources() {

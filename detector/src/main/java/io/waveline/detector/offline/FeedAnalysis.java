@@ -72,17 +72,17 @@ public final class FeedAnalysis implements Closeable {
       AdmissionSettings admissionSettings,
       AlarmPolicy policy,
       int threadCount) {
-    // Decoding is about a quarter of the work, and each further thread costs two copies.
     this(
         topology,
         routes,
-        sink -> new CaptureFeed(source, admissionSettings, sink, Math.ceilDiv(threadCount, 4)),
+        sink -> createFeed(source, admissionSettings, sink, threadCount),
         settings,
         policy,
         threadCount);
   }
 
-  FeedAnalysis(
+  /** Takes ownership of the feed that {@code feedFactory} creates. */
+  public FeedAnalysis(
       Topology topology,
       RouteSource routes,
       Function<AdmissionSink, MessageFeed> feedFactory,
@@ -98,6 +98,12 @@ public final class FeedAnalysis implements Closeable {
         new WindowAnalyzer(
             threadPool == null ? Parallelism.NONE : new Parallelism(threadPool, threadCount),
             policy);
+  }
+
+  /** Decodes {@code source} with a share of the {@code threadCount} threads of an analysis. */
+  public static MessageFeed createFeed(DatagramSource source, AdmissionSettings admissionSettings, AdmissionSink sink, int threadCount) {
+    // Decoding is about a quarter of the work, and each further thread costs two copies.
+    return new CaptureFeed(source, admissionSettings, sink, Math.ceilDiv(threadCount, 4));
   }
 
   /** Call it before the first window. */

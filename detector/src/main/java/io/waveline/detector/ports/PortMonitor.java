@@ -291,6 +291,13 @@ public final class PortMonitor {
         refutedFaults);
   }
 
+  /** Returns nothing unless {@code link} is a host's, and the host's counters are polled. */
+  public Optional<HostPort> findHostPort(int link, Topology topology) {
+    return Optional.ofNullable(trackedPorts.get(2 * link))
+        .filter(_ -> topology.isHostLink(link))
+        .map(hostEnd -> new HostPort(hostEnd, trackedPorts.get(2 * link + 1)));
+  }
+
   /** Returns the lasting input errors of {@code end}, unless another link may be their cause. */
   private Optional<PortTraffic> findOwnErrors(TrackedPort end, Topology topology) {
     return end.findLastingErrors()

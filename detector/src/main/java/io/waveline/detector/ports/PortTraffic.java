@@ -118,7 +118,7 @@ public record PortTraffic(
   }
 
   /** The packet counter may be unavailable or have wrapped, so jumbo frames give a lower bound. */
-  private double computeShare(long count) {
+  double computeShare(long count) {
     return (double) count
         / (double) (count + Math.max(packetCount, Math.ceilDiv(octetCount, 9216)));
   }

@@ -1,5 +1,8 @@
 package io.waveline.evaluation;
 
+import io.waveline.flow.admission.AdmissionSink;
+import io.waveline.flow.admission.MessageFeed;
+import io.waveline.simulator.HostCounterFeed;
 import io.waveline.common.Windows;
 import io.waveline.detector.offline.FeedAnalysis;
 import io.waveline.detector.offline.FeedAnalysis.AnalyzedWindow;
@@ -101,9 +104,8 @@ final class Run {
         new FeedAnalysis(
             simulation.createTopology(),
             routes::readThrough,
-            openSource(),
+            this::openFeed,
             settings,
-            AdmissionSettings.DEFAULTS,
             evidenceRecorder == null ? AlarmPolicy.DEFAULT : evidenceRecorder,
             threadCount)) {
       for (AnalyzedWindow analyzed = analysis.analyzeNextWindow();
@@ -194,6 +196,11 @@ final class Run {
 
   private long getRecordCount() {
     return windows.stream().mapToLong(WindowLine::recordCount).sum();
+  }
+
+  private MessageFeed openFeed(AdmissionSink sink) {
+    MessageFeed feed = FeedAnalysis.createFeed(openSource(), AdmissionSettings.DEFAULTS, sink, threadCount);
+    return simulation.getScenario().export().hostCounters() ? new HostCounterFeed(simulation, feed, sink) : feed;
   }
 
   private DatagramSource openSource() {

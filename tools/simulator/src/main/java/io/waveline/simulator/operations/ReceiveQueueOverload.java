@@ -1,5 +1,6 @@
 package io.waveline.simulator.operations;
 
+import io.waveline.simulator.traffic.PortEffect;
 import static io.waveline.simulator.scenario.Ranges.requireRange;
 
 import io.waveline.simulator.traffic.Condition;
@@ -19,9 +20,11 @@ public record ReceiveQueueOverload(int queues, double delayMs, double lossRate)
 
   @Override
   public void applyTo(Site site) {
+    int cable = site.selectCable(2 * site.getHost() + 1);
+    site.disturbances().addPortEffect(cable, site.interval(), PortEffect.Type.HOST_DISCARDS, lossRate / queues);
     site.disturbances()
         .addCondition(
-            site.selectCable(2 * site.getHost() + 1),
+            cable,
             new Condition(
                 site.interval(),
                 ~site.eventIndex(),

@@ -29,6 +29,7 @@ public record ExportSpec(
     boolean bothDirections,
     boolean packetHeaders,
     boolean portCounters,
+    boolean hostCounters,
     double maxDelayS,
     double clockErrorMs,
     int templateIntervalS,

@@ -148,6 +148,8 @@ public final class Disturbances {
           flowFraction * fault.lossRate());
     } else if (!isSilent && fault.dutyCycle() < 1 && flowFraction == 1) {
       addPortEffect(directedLink, interval, PortEffect.Type.DOWN, 0);
+    } else if (flowFraction == 1) {
+      addPortEffect(directedLink, interval, PortEffect.Type.BLOCKED, 0);
     }
     if (!isSilent && fault.rateFactor() < 1) {
       addPortEffect(directedLink, interval, PortEffect.Type.SPEED_FACTOR, fault.rateFactor());

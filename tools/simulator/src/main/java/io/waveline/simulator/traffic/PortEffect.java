@@ -16,6 +16,12 @@ public record PortEffect(Interval interval, Type type, double value) {
     SILENT_LOSS,
     /** A factor on the speed that the ports report. */
     SPEED_FACTOR,
+    /** The part of the packets that the receiving host's NIC drops. */
+    HOST_DISCARDS,
+    /** The link keeps its carrier, and delivers no frame; the value is unused. */
+    BLOCKED,
+    /** The sending host does not run; the value is unused. */
+    SENDER_HALTED,
     /** The link has no carrier; the value is unused. */
     DOWN
   }

@@ -95,6 +95,7 @@ scenario:
     both_directions: false
     packet_headers: false
     port_counters: false
+    host_counters: false
     max_delay_s: {uniform: [0.3, 2.5]}
     clock_error_ms: {uniform: [20, 240]}
     template_interval_s: 30
