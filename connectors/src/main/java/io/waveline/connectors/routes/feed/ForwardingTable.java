@@ -1,5 +1,6 @@
 package io.waveline.connectors.routes.feed;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.math.LongMath;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.NextHops;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class ForwardingTable {
   private static final NextHops UNRESOLVED = NextHops.WITHDRAWN.toUnknown();
 
+  /** Differs from every resolved route, since none has so many members. */
+  private static final NextHops OUTDATED = new NextHops(new int[RouteUpdate.MAX_NEXT_HOPS + 1]);
+
   /** {@code weight} is positive. */
   public record Member(long nextHopId, long weight) {}
 
@@ -45,6 +49,7 @@ public final class ForwardingTable {
   private final Map<Long, Egress> nextHops = new HashMap<>();
   private final Map<Object, Group> groups = new HashMap<>();
   private final Map<Prefix, Group> routes = new Object2ObjectOpenHashMap<>(0);
+  private final Set<Prefix> unorderedRoutes = new HashSet<>();
   private Set<Group> changedGroups = new HashSet<>();
   private boolean hasChangedNextHops;
 
@@ -83,6 +88,17 @@ public final class ForwardingTable {
 
   public void removeRoute(Prefix prefix) {
     releaseGroup(prefix, routes.remove(prefix));
+    unorderedRoutes.remove(prefix);
+  }
+
+  /**
+   * States whether the source may have changed the order of a route's members. Such a route is
+   * unknown if the inventory states the switch's hash, which would select a wrong member.
+   */
+  public void setUnordered(Prefix prefix, boolean isUnordered) {
+    if (routes.containsKey(prefix) && (isUnordered ? unorderedRoutes.add(prefix) : unorderedRoutes.remove(prefix))) {
+      previousRoutes.put(prefix, OUTDATED);
+    }
   }
 
   int getRouteCount() {
@@ -96,6 +112,9 @@ public final class ForwardingTable {
   }
 
   void invalidateGroups() {
+    unorderedRoutes.stream()
+        .filter(prefix -> requireNonNull(routes.get(prefix)).members.size() > 1)
+        .forEach(prefix -> previousRoutes.put(prefix, OUTDATED));
     hasChangedNextHops = true;
   }
 
@@ -107,7 +126,7 @@ public final class ForwardingTable {
           Group group = routes.get(prefix);
           NextHops current = group == null ? NextHops.WITHDRAWN : group.resolved;
           if (!current.equals(previous)) {
-            output.accept(prefix, current);
+            output.accept(prefix, checkOrder(prefix, current, ports));
           }
         });
     discardChanges();
@@ -116,12 +135,16 @@ public final class ForwardingTable {
   /** Passes every route, which makes the changes so far obsolete. */
   void drainRoutes(SwitchPorts ports, BiConsumer<Prefix, NextHops> output) {
     resolveGroups(ports);
-    routes.forEach((prefix, group) -> output.accept(prefix, group.resolved));
+    routes.forEach((prefix, group) -> output.accept(prefix, checkOrder(prefix, group.resolved, ports)));
     discardChanges();
   }
 
   void discardChanges() {
     previousRoutes = new LinkedHashMap<>();
+  }
+
+  private NextHops checkOrder(Prefix prefix, NextHops resolved, SwitchPorts ports) {
+    return resolved.ifindexes.length > 1 && unorderedRoutes.contains(prefix) && ports.hasStatedHash() ? resolved.toUnknown() : resolved;
   }
 
   private Group defineGroup(Object key, List<Member> members) {

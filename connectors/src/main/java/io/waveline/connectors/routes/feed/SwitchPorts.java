@@ -1,5 +1,6 @@
 package io.waveline.connectors.routes.feed;
 
+import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Topology;
 import java.util.OptionalInt;
 
@@ -18,6 +19,10 @@ record SwitchPorts(Topology topology, int device) {
       }
     }
     return reported == null ? OptionalInt.empty() : OptionalInt.of(reported);
+  }
+
+  boolean hasStatedHash() {
+    return topology.getDevice(device).ecmpHash() != EcmpHash.OPAQUE;
   }
 
   boolean isLink(int ifindex) {

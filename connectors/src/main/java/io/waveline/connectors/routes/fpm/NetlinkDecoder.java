@@ -41,6 +41,7 @@ final class NetlinkDecoder {
   private static final int AF_INET = 2;
   private static final int AF_INET6 = 10;
   private static final int RTN_UNICAST = 1;
+  private static final int RTPROT_KERNEL = 2;
   private static final int NLA_TYPE_MASK = 0x3fff;
 
   private static final int RTA_DST = 1;
@@ -120,6 +121,8 @@ final class NetlinkDecoder {
     } else {
       table.putRoute(prefix, readInlineMembers(attributes));
     }
+    // Zebra sorts the next hops of a route that another program has installed.
+    table.setUnordered(prefix, route.getUnsignedByte(5) == RTPROT_KERNEL);
   }
 
   private List<Member> readInlineMembers(Map<Integer, ByteBuf> attributes) {

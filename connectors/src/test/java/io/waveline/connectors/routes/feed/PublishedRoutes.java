@@ -32,7 +32,7 @@ public final class PublishedRoutes {
     TopologyBuilder builder = new TopologyBuilder();
     IpAddress address = IpAddress.parse("127.0.0.1");
     builder.addDevice(
-        new Device("leaf", "tor", leafFeed, address, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0));
+        new Device("leaf", "tor", leafFeed, address, EcmpHash.CRC32, 0, SamplingMode.NONE, 0));
     builder.addDevice(
         new Device("spine", "spine", "other", null, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0));
     for (int port = 1; port <= PORT_COUNT; port++) {

@@ -94,6 +94,21 @@ final class FpmSourceTest {
   }
 
   @Test
+  void multipathRouteThatZebraHasNotInstalledIsUnknown() throws Exception {
+    byte[] route = encodeRoute("0.0.0.0/0", MAIN_TABLE, encodeAttribute(9, encodeInts(8, 1, 8, 2)));
+    int protocolOffset = 21;
+    try (Socket zebra = openConnection()) {
+      route[protocolOffset] = 2;
+      sendFrames(zebra, route);
+      feed.waitForRoutes(Map.of("0.0.0.0/0", "unknown"));
+
+      route[protocolOffset] = (byte) 186;
+      sendFrames(zebra, route);
+      feed.waitForRoutes(Map.of("0.0.0.0/0", "[1, 2]"));
+    }
+  }
+
+  @Test
   void changeDuringAPauseOfTheConnectorMakesThePauseUnknown() throws Exception {
     try (Socket zebra = openConnection()) {
       sendFrames(zebra, encodeRoute("0.0.0.0/0", MAIN_TABLE, encodeAttribute(4, encodeInts(1))));
