@@ -13,19 +13,17 @@ import java.util.Map;
 
 /** Keeps one gNMI subscription to each switch. */
 public final class GnmiSource implements RouteSource {
-  /** Spreads the TLS handshakes and tables of many switches, which share one thread. */
-  private static final long START_INTERVAL_MS = 1;
-
   private final GnmiConfig config;
   private final SourceLoop loop;
   private final GnmiChannels channels;
   private final Map<SwitchFeed, GnmiSubscription> subscriptions = new HashMap<>();
-  private long nextStartMs;
+  private final StartQueue starts;
 
   /** {@code configFile} is the file from which {@code config} was read. */
   public GnmiSource(GnmiConfig config, Path configFile, SourceLoop loop) throws IOException {
     this.config = config;
     this.loop = loop;
+    starts = new StartQueue(loop);
     channels = new GnmiChannels(config, configFile, loop);
   }
 
@@ -38,7 +36,7 @@ public final class GnmiSource implements RouteSource {
               endpoint -> startSubscription(feed, endpoint), feed::reportMissingAddress);
     } catch (IllegalArgumentException | InvalidInputException failure) {
       feed.reportLoss(
-          SwitchState.DISCONNECTED, "invalid endpoint or server_name: " + failure.getMessage());
+          SwitchState.DISCONNECTED, "invalid endpoint: " + failure.getMessage());
     }
   }
 
@@ -61,10 +59,8 @@ public final class GnmiSource implements RouteSource {
   }
 
   private void startSubscription(SwitchFeed feed, Endpoint endpoint) {
-    GnmiSubscription subscription = new GnmiSubscription(feed, endpoint, config, channels, loop);
+    GnmiSubscription subscription = new GnmiSubscription(feed, endpoint, config, channels, starts, loop);
     subscriptions.put(feed, subscription);
-    long nowMs = System.currentTimeMillis();
-    nextStartMs = Math.max(nowMs, nextStartMs + START_INTERVAL_MS);
-    subscription.scheduleCall(nextStartMs - nowMs);
+    subscription.queueCall();
   }
 }

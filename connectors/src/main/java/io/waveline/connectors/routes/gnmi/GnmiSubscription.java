@@ -1,5 +1,6 @@
 package io.waveline.connectors.routes.gnmi;
 
+import io.waveline.connectors.routes.gnmi.Gnmi;
 import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -33,7 +34,8 @@ final class GnmiSubscription {
   private final SwitchFeed feed;
   private final GnmiConfig config;
   private final GnmiChannels channels;
-  private final GnmiChannels.SharedChannel channel;
+  private final Endpoint endpoint;
+  private final StartQueue starts;
   private final SourceLoop loop;
   private @Nullable ActiveCall activeCall;
   private long retryDelayMs = MIN_RETRY_DELAY_MS;
@@ -44,16 +46,17 @@ final class GnmiSubscription {
       Endpoint endpoint,
       GnmiConfig config,
       GnmiChannels channels,
-      SourceLoop loop) {
+      StartQueue starts, SourceLoop loop) {
     this.feed = feed;
     this.config = config;
     this.channels = channels;
     this.loop = loop;
-    channel = channels.acquireChannel(endpoint, config.formatServerName(feed.getName()));
+    this.endpoint = endpoint;
+    this.starts = starts;
   }
 
-  void scheduleCall(long delayMs) {
-    var _ = loop.getEventLoop().schedule(this::startCall, delayMs, TimeUnit.MILLISECONDS);
+  void queueCall() {
+    starts.addStart(this::startCall);
   }
 
   void checkProgress(long watermarkMs) {
@@ -65,22 +68,25 @@ final class GnmiSubscription {
   void close() {
     isClosed = true;
     cancelCall();
-    channel.releaseChannel();
   }
 
-  private void startCall() {
+  private void startCall(Runnable releasePermit) {
     if (isClosed) {
+      releasePermit.run();
       return;
     }
     Metadata headers;
+    GnmiChannels.SharedChannel channel;
     try {
       headers = channels.createHeaders();
-    } catch (IOException | InvalidInputException failure) {
-      retryCall("cannot read password_file: " + failure.getMessage());
+      channel = channels.acquireChannel(endpoint, config.formatServerName(feed.getName()));
+    } catch (IOException | InvalidInputException | IllegalArgumentException failure) {
+      releasePermit.run();
+      retryCall("invalid password_file, endpoint or server_name: " + failure.getMessage());
       return;
     }
     var call = channel.getChannel().newCall(GnmiMethods.SUBSCRIBE, CallOptions.DEFAULT);
-    activeCall = new ActiveCall(call);
+    activeCall = new ActiveCall(call, channel, releasePermit);
     call.start(activeCall, headers);
     call.sendMessage(config.createRequest(feed.getName(), Math.max(1, loop.getTimeoutS() / 3)));
     call.request(1);
@@ -91,18 +97,23 @@ final class GnmiSubscription {
     activeCall = null;
     if (cancelled != null) {
       cancelled.call.cancel("the subscription has ended", null);
+      cancelled.channel.releaseChannel();
+      cancelled.releasePermit.run();
     }
   }
 
   private void retryCall(String reason) {
     cancelCall();
     feed.reportLoss(SwitchState.DISCONNECTED, reason);
-    scheduleCall(ThreadLocalRandom.current().nextLong(retryDelayMs / 2, retryDelayMs));
+    long delayMs = ThreadLocalRandom.current().nextLong(retryDelayMs / 2, retryDelayMs);
+    var _ = loop.getEventLoop().schedule(this::queueCall, delayMs, TimeUnit.MILLISECONDS);
     retryDelayMs = Math.min(MAX_RETRY_DELAY_MS, 2 * retryDelayMs);
   }
 
   private final class ActiveCall extends ClientCall.Listener<Gnmi.SubscribeResponse> {
     final ClientCall<Gnmi.SubscribeRequest, Gnmi.SubscribeResponse> call;
+    final GnmiChannels.SharedChannel channel;
+    final Runnable releasePermit;
     private final long startMs = System.currentTimeMillis();
 
     /** Null until the first response. */
@@ -112,8 +123,10 @@ final class GnmiSubscription {
     private long receivedMs = startMs;
     private long latestTimestampMs = Long.MIN_VALUE;
 
-    ActiveCall(ClientCall<Gnmi.SubscribeRequest, Gnmi.SubscribeResponse> call) {
+    ActiveCall(ClientCall<Gnmi.SubscribeRequest, Gnmi.SubscribeResponse> call, GnmiChannels.SharedChannel channel, Runnable releasePermit) {
       this.call = call;
+      this.channel = channel;
+      this.releasePermit = releasePermit;
     }
 
     @Override
@@ -125,7 +138,10 @@ final class GnmiSubscription {
       if (tree == null) {
         tree = new AftTree(feed.openTable(), config.getNetworkInstance());
       }
-      hasSyncResponse |= response.getSyncResponse();
+      if (response.getSyncResponse()) {
+        hasSyncResponse = true;
+        releasePermit.run();
+      }
       call.request(1);
       if (response.hasError()) {
         retryCall(
