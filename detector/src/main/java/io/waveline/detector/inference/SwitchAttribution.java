@@ -1,7 +1,5 @@
 package io.waveline.detector.inference;
 
-import io.waveline.detector.ports.HostPort;
-import java.util.OptionalInt;
 import static io.waveline.detector.attribution.causes.NumberFormatter.formatNumber;
 
 import io.waveline.detector.attribution.causes.Cause.Category;
@@ -17,6 +15,7 @@ import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.policy.FaultEvidence.Source;
 import io.waveline.detector.policy.NamingRules;
+import io.waveline.detector.ports.HostPort;
 import io.waveline.detector.ports.LinkPorts;
 import io.waveline.detector.ports.PortTraffic;
 import io.waveline.detector.scoring.FabricLayout;
@@ -24,6 +23,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.Symptom;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /**
@@ -116,7 +116,8 @@ final class SwitchAttribution {
     Optional<HostPort> host = switches.ports.findHostPort(candidate.getLink(), topology);
     if (host.isEmpty()
         || ports.equals(LinkPorts.UNKNOWN)
-        || (flowConclusion.kind() != Kind.HOST_OR_LINK && flowConclusion.kind() != Kind.LINK_FAULT)) {
+        || (flowConclusion.kind() != Kind.HOST_OR_LINK
+            && flowConclusion.kind() != Kind.LINK_FAULT)) {
       return Optional.empty();
     }
     long onsetMs = flowConclusion.onsetMs();
@@ -135,7 +136,8 @@ final class SwitchAttribution {
             rate ->
                 replaceCause(
                     Kind.HOST_OR_LINK,
-                    "the host itself drops %s%% of the packets that it receives".formatted(formatNumber(100 * rate))))
+                    "the host itself drops %s%% of the packets that it receives"
+                        .formatted(formatNumber(100 * rate))))
         .filter(_ -> !describeLoadSince(onsetMs).hasFullDirection())
         .findAny();
   }

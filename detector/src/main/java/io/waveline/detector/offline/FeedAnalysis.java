@@ -101,7 +101,11 @@ public final class FeedAnalysis implements Closeable {
   }
 
   /** Decodes {@code source} with a share of the {@code threadCount} threads of an analysis. */
-  public static MessageFeed createFeed(DatagramSource source, AdmissionSettings admissionSettings, AdmissionSink sink, int threadCount) {
+  public static MessageFeed createFeed(
+      DatagramSource source,
+      AdmissionSettings admissionSettings,
+      AdmissionSink sink,
+      int threadCount) {
     // Decoding is about a quarter of the work, and each further thread costs two copies.
     return new CaptureFeed(source, admissionSettings, sink, Math.ceilDiv(threadCount, 4));
   }

@@ -1,10 +1,13 @@
 package io.waveline.detector.ports;
 
-import java.util.OptionalDouble;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
-/** What a host's own counters show about its link. A sample also proves that the host was running. */
+
+/**
+ * What a host's own counters show about its link. A sample also proves that the host was running.
+ */
 public final class HostPort {
   /** Linux also counts frames of unknown protocols, such as LLDP, as dropped. */
   private static final int MIN_DISCARD_COUNT = 100;
@@ -17,7 +20,10 @@ public final class HostPort {
     this.switchEnd = switchEnd;
   }
 
-  /** Returns the share of its input that the host dropped, if that was harmful after {@code onsetMs}. */
+  /**
+   * Returns the share of its input that the host dropped, if that was harmful after {@code
+   * onsetMs}.
+   */
   public OptionalDouble findDiscardRate(long onsetMs) {
     int discardCount =
         hostEnd.latest().counters().inputDiscards() - hostEnd.previous().counters().inputDiscards();
@@ -40,7 +46,8 @@ public final class HostPort {
       for (PortReading earlier : List.of(switchEnd.oldest(), switchEnd.previous())) {
         if (isOnlySending(earlier, switchEnd.latest(), onsetMs)
             && (hasSentBetween(hostEnd.oldest(), hostEnd.previous(), earlier, switchEnd.latest())
-                || hasSentBetween(hostEnd.previous(), hostEnd.latest(), earlier, switchEnd.latest()))) {
+                || hasSentBetween(
+                    hostEnd.previous(), hostEnd.latest(), earlier, switchEnd.latest()))) {
           return OptionalInt.of(0);
         }
       }
@@ -50,7 +57,10 @@ public final class HostPort {
 
   /** The host's interval must lie within the switch's, or the host may have paused in that. */
   private static boolean hasSentBetween(
-      PortReading hostEarlier, PortReading hostLater, PortReading switchEarlier, PortReading switchLater) {
+      PortReading hostEarlier,
+      PortReading hostLater,
+      PortReading switchEarlier,
+      PortReading switchLater) {
     return isSending(hostEarlier, hostLater)
         && hostEarlier.timeMs() > switchEarlier.timeMs()
         && hostLater.timeMs() < switchLater.timeMs();

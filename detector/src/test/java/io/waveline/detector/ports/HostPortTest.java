@@ -1,10 +1,12 @@
 package io.waveline.detector.ports;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.waveline.flow.InterfaceCounters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class HostPortTest {
   private static final long ONSET_MS = 100_000;
 
@@ -31,27 +33,49 @@ class HostPortTest {
 
   @Test
   void hostThatDropsAllItsInputHasNoBlockedLink() {
-    assertThat(new HostPort(createPort(105, 120, 0, 5, 30), null).findBlockedDirection(ONSET_MS)).isEmpty();
+    assertThat(new HostPort(createPort(105, 120, 0, 5, 30), null).findBlockedDirection(ONSET_MS))
+        .isEmpty();
   }
 
   @ParameterizedTest
-  @CsvSource({"105, 100000, 1000, true", "105, 1000, 15, false", "105, 9000000, 1000, false", "80, 100000, 1000, false"})
-  void countsOnlyHarmfulDiscardsAfterTheOnset(long startS, int packetCount, int discardCount, boolean isHarmful) {
-    HostPort port = new HostPort(createPort(startS, startS + 15, packetCount, 5, discardCount), null);
+  @CsvSource({
+    "105, 100000, 1000, true",
+    "105, 1000, 15, false",
+    "105, 9000000, 1000, false",
+    "80, 100000, 1000, false"
+  })
+  void countsOnlyHarmfulDiscardsAfterTheOnset(
+      long startS, int packetCount, int discardCount, boolean isHarmful) {
+    HostPort port =
+        new HostPort(createPort(startS, startS + 15, packetCount, 5, discardCount), null);
 
     assertThat(port.findDiscardRate(ONSET_MS).isPresent()).isEqualTo(isHarmful);
   }
 
-  private static TrackedPort createPort(long fromS, long toS, int inputCount, int outputCount, int discardCount) {
+  private static TrackedPort createPort(
+      long fromS, long toS, int inputCount, int outputCount, int discardCount) {
     PortReading first = createReading(fromS, 7, 7, 0);
-    return new TrackedPort(first, first, createReading(toS, 7 + inputCount, 7 + outputCount, discardCount), 0, 0, 0);
+    return new TrackedPort(
+        first, first, createReading(toS, 7 + inputCount, 7 + outputCount, discardCount), 0, 0, 0);
   }
 
-  private static PortReading createReading(long timeS, int inputCount, int outputCount, int discardCount) {
+  private static PortReading createReading(
+      long timeS, int inputCount, int outputCount, int discardCount) {
     return new PortReading(
         0,
         1_000 * timeS,
         new InterfaceCounters(
-            1, 0, 25_000_000_000L, InterfaceCounters.UP, 1_000L * inputCount, inputCount, discardCount, 0, 1_000L * outputCount, outputCount, 0, 0));
+            1,
+            0,
+            25_000_000_000L,
+            InterfaceCounters.UP,
+            1_000L * inputCount,
+            inputCount,
+            discardCount,
+            0,
+            1_000L * outputCount,
+            outputCount,
+            0,
+            0));
   }
 }

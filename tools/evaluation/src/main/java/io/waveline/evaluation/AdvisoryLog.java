@@ -101,7 +101,8 @@ final class AdvisoryLog {
         effect.lossRate() == 1
             && effect.flowFraction() == 1
             && effect.affectedFlows() == 0
-            && effect.dutyCycle() == 1;
+            && effect.dutyCycle() == 1
+            && !simulation.getScenario().export().hostCounters();
     boolean isUnreportedCeiling =
         effect.rateFactor() < 1 && !simulation.getScenario().export().portCounters();
     return switch (event.cause()) {

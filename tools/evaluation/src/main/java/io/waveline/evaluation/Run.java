@@ -1,8 +1,5 @@
 package io.waveline.evaluation;
 
-import io.waveline.flow.admission.AdmissionSink;
-import io.waveline.flow.admission.MessageFeed;
-import io.waveline.simulator.HostCounterFeed;
 import io.waveline.common.Windows;
 import io.waveline.detector.offline.FeedAnalysis;
 import io.waveline.detector.offline.FeedAnalysis.AnalyzedWindow;
@@ -12,6 +9,9 @@ import io.waveline.evaluation.reference.OracleKind;
 import io.waveline.evaluation.reference.ReferenceMethods;
 import io.waveline.flow.DatagramSource;
 import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.flow.admission.AdmissionSink;
+import io.waveline.flow.admission.MessageFeed;
+import io.waveline.simulator.HostCounterFeed;
 import io.waveline.simulator.ParallelSource;
 import io.waveline.simulator.Partition;
 import io.waveline.simulator.PlacedEvent;
@@ -199,8 +199,11 @@ final class Run {
   }
 
   private MessageFeed openFeed(AdmissionSink sink) {
-    MessageFeed feed = FeedAnalysis.createFeed(openSource(), AdmissionSettings.DEFAULTS, sink, threadCount);
-    return simulation.getScenario().export().hostCounters() ? new HostCounterFeed(simulation, feed, sink) : feed;
+    MessageFeed feed =
+        FeedAnalysis.createFeed(openSource(), AdmissionSettings.DEFAULTS, sink, threadCount);
+    return simulation.getScenario().export().hostCounters()
+        ? new HostCounterFeed(simulation, feed, sink)
+        : feed;
   }
 
   private DatagramSource openSource() {

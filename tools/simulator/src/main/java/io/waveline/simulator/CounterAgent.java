@@ -2,16 +2,10 @@ package io.waveline.simulator;
 
 import io.waveline.flow.Datagram;
 import io.waveline.flow.ExportProtocol;
-import io.waveline.flow.InterfaceCounters;
 import io.waveline.flow.encoding.ExportEncoder;
 import io.waveline.flow.encoding.ExportFormat;
 import io.waveline.simulator.network.Switch;
 import io.waveline.simulator.scenario.SeededRandom;
-import io.waveline.simulator.traffic.Disturbances;
-import io.waveline.simulator.traffic.LinkLoads;
-import io.waveline.simulator.traffic.PortEffect;
-import java.util.ArrayList;
-import java.util.List;
 
 /** One switch's sFlow agent, which reports each port's counters. */
 final class CounterAgent {
@@ -32,7 +26,8 @@ final class CounterAgent {
     random =
         new SeededRandom(
             SeededRandom.deriveSeed(simulation.getScenario().seed(), switchIndex), "port counters");
-    counters = new DeviceCounters(simulation, device.listCables().toArray(), /* isHost= */ false, random);
+    counters =
+        new DeviceCounters(simulation, device.listCables().toArray(), /* isHost= */ false, random);
     encoder =
         ExportEncoder.create(
             ExportFormat.of(ExportProtocol.SFLOW5),

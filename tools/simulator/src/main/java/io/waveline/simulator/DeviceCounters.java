@@ -1,18 +1,13 @@
 package io.waveline.simulator;
 
-import java.util.function.Consumer;
-import io.waveline.flow.Datagram;
-import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.InterfaceCounters;
-import io.waveline.flow.encoding.ExportEncoder;
-import io.waveline.flow.encoding.ExportFormat;
-import io.waveline.simulator.network.Switch;
 import io.waveline.simulator.scenario.SeededRandom;
 import io.waveline.simulator.traffic.Disturbances;
 import io.waveline.simulator.traffic.LinkLoads;
 import io.waveline.simulator.traffic.PortEffect;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The counters of one switch's or host's ports, which count all traffic, sampled or not. */
 final class DeviceCounters {
@@ -82,7 +77,8 @@ final class DeviceCounters {
       if (second % periodS == port.phaseS) {
         addPeriod(port.input);
         addPeriod(port.output);
-        int ifindex = isHost ? simulation.getNetwork().getSourceIfindex(port.output.directedLink) : index + 1;
+        int ifindex =
+            isHost ? simulation.getNetwork().getSourceIfindex(port.output.directedLink) : index + 1;
         if (!port.output.isSenderHalted) {
           output.accept(createCounters(ifindex, (int) (second / periodS), port.input, port.output));
         }
@@ -100,7 +96,8 @@ final class DeviceCounters {
             1e9
                 * loads.getSpeedGbps(input.directedLink / 2)
                 * Math.min(input.speedFactor, output.speedFactor)),
-        (input.isDown || output.isDown ? InterfaceCounters.ADMIN_UP : InterfaceCounters.UP) | (isHost ? InterfaceCounters.POLLED : 0),
+        (input.isDown || output.isDown ? InterfaceCounters.ADMIN_UP : InterfaceCounters.UP)
+            | (isHost ? InterfaceCounters.POLLED : 0),
         (long) receivedOctets,
         countPackets(receivedOctets),
         countPackets(input.hostDiscardedOctets),
@@ -170,7 +167,9 @@ final class DeviceCounters {
     totals.errorOctets += octets * errorRate;
     totals.discardedOctets += octets * discardRate;
     totals.hostDiscardedOctets += octets * hostDiscardRate;
-    if (simulation.getScenario().export().hostCounters() && !totals.isDown && !totals.isSenderHalted) {
+    if (simulation.getScenario().export().hostCounters()
+        && !totals.isDown
+        && !totals.isSenderHalted) {
       double controlOctets = (double) stepUs * CONTROL_OCTETS_PER_US;
       totals.sentOctets += controlOctets;
       totals.lostOctets += isBlocked ? controlOctets : 0;

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+
 /** Adds the hosts' counters to the switches' messages, as {@code connect counters} would. */
 public final class HostCounterFeed implements MessageFeed {
   private final MessageFeed switchFeed;
@@ -29,7 +30,8 @@ public final class HostCounterFeed implements MessageFeed {
     for (int host = 0; host < network.hostCount; host++) {
       hosts.put(
           new IpAddress(network.getHostAddressHigh(host), network.getHostAddressLow(host)),
-          new DeviceCounters(simulation, network.listCables(2 * host).toArray(), /* isHost= */ true, random));
+          new DeviceCounters(
+              simulation, network.listCables(2 * host).toArray(), /* isHost= */ true, random));
     }
   }
 
@@ -38,7 +40,9 @@ public final class HostCounterFeed implements MessageFeed {
     boolean hasInput = switchFeed.advance();
     nextPollMs = Math.max(nextPollMs, getFirstWindowStartMs().orElse(Long.MIN_VALUE));
     for (; nextPollMs < getWatermarkMs(); nextPollMs += 1_000) {
-      hosts.forEach((address, counters) -> counters.pollPorts(1_000 * nextPollMs, sample -> sendSample(address, sample)));
+      hosts.forEach(
+          (address, counters) ->
+              counters.pollPorts(1_000 * nextPollMs, sample -> sendSample(address, sample)));
     }
     return hasInput;
   }
@@ -59,7 +63,14 @@ public final class HostCounterFeed implements MessageFeed {
   }
 
   private void sendSample(IpAddress host, InterfaceCounters sample) {
-    writer.start(ExportProtocol.POLLED_COUNTERS, host.high(), host.low(), 0, ExportProtocol.POLLED_HOST_DOMAIN, 0, nextPollMs);
+    writer.start(
+        ExportProtocol.POLLED_COUNTERS,
+        host.high(),
+        host.low(),
+        0,
+        ExportProtocol.POLLED_HOST_DOMAIN,
+        0,
+        nextPollMs);
     sink.onMessage(writer.addCounters(sample).finish());
   }
 }

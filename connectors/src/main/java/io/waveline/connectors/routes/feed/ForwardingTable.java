@@ -1,6 +1,7 @@
 package io.waveline.connectors.routes.feed;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.math.LongMath;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.NextHops;
@@ -96,7 +97,8 @@ public final class ForwardingTable {
    * unknown if the inventory states the switch's hash, which would select a wrong member.
    */
   public void setUnordered(Prefix prefix, boolean isUnordered) {
-    if (routes.containsKey(prefix) && (isUnordered ? unorderedRoutes.add(prefix) : unorderedRoutes.remove(prefix))) {
+    if (routes.containsKey(prefix)
+        && (isUnordered ? unorderedRoutes.add(prefix) : unorderedRoutes.remove(prefix))) {
       previousRoutes.put(prefix, OUTDATED);
     }
   }
@@ -135,7 +137,8 @@ public final class ForwardingTable {
   /** Passes every route, which makes the changes so far obsolete. */
   void drainRoutes(SwitchPorts ports, BiConsumer<Prefix, NextHops> output) {
     resolveGroups(ports);
-    routes.forEach((prefix, group) -> output.accept(prefix, checkOrder(prefix, group.resolved, ports)));
+    routes.forEach(
+        (prefix, group) -> output.accept(prefix, checkOrder(prefix, group.resolved, ports)));
     discardChanges();
   }
 
@@ -144,7 +147,11 @@ public final class ForwardingTable {
   }
 
   private NextHops checkOrder(Prefix prefix, NextHops resolved, SwitchPorts ports) {
-    return resolved.ifindexes.length > 1 && unorderedRoutes.contains(prefix) && ports.hasStatedHash() ? resolved.toUnknown() : resolved;
+    return resolved.ifindexes.length > 1
+            && unorderedRoutes.contains(prefix)
+            && ports.hasStatedHash()
+        ? resolved.toUnknown()
+        : resolved;
   }
 
   private Group defineGroup(Object key, List<Member> members) {

@@ -35,8 +35,7 @@ public final class GnmiSource implements RouteSource {
           .ifPresentOrElse(
               endpoint -> startSubscription(feed, endpoint), feed::reportMissingAddress);
     } catch (IllegalArgumentException | InvalidInputException failure) {
-      feed.reportLoss(
-          SwitchState.DISCONNECTED, "invalid endpoint: " + failure.getMessage());
+      feed.reportLoss(SwitchState.DISCONNECTED, "invalid endpoint: " + failure.getMessage());
     }
   }
 
@@ -59,7 +58,8 @@ public final class GnmiSource implements RouteSource {
   }
 
   private void startSubscription(SwitchFeed feed, Endpoint endpoint) {
-    GnmiSubscription subscription = new GnmiSubscription(feed, endpoint, config, channels, starts, loop);
+    GnmiSubscription subscription =
+        new GnmiSubscription(feed, endpoint, config, channels, starts, loop);
     subscriptions.put(feed, subscription);
     subscription.queueCall();
   }

@@ -1,6 +1,5 @@
 package io.waveline.connectors.routes.gnmi;
 
-import io.waveline.connectors.routes.gnmi.Gnmi;
 import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -46,7 +45,8 @@ final class GnmiSubscription {
       Endpoint endpoint,
       GnmiConfig config,
       GnmiChannels channels,
-      StartQueue starts, SourceLoop loop) {
+      StartQueue starts,
+      SourceLoop loop) {
     this.feed = feed;
     this.config = config;
     this.channels = channels;
@@ -123,7 +123,10 @@ final class GnmiSubscription {
     private long receivedMs = startMs;
     private long latestTimestampMs = Long.MIN_VALUE;
 
-    ActiveCall(ClientCall<Gnmi.SubscribeRequest, Gnmi.SubscribeResponse> call, GnmiChannels.SharedChannel channel, Runnable releasePermit) {
+    ActiveCall(
+        ClientCall<Gnmi.SubscribeRequest, Gnmi.SubscribeResponse> call,
+        GnmiChannels.SharedChannel channel,
+        Runnable releasePermit) {
       this.call = call;
       this.channel = channel;
       this.releasePermit = releasePermit;

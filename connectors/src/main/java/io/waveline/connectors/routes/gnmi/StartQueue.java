@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+
 /**
  * Starts subscriptions only as fast as both ends complete them. Thousands of concurrent TLS
  * handshakes would time out, and their retries would keep the others from succeeding.

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.LogManager;
 
 /** A gNMI server with TLS that answers for every switch, leaf by leaf and with heartbeats. */
 final class GnmiSwitches implements SimulatedSwitches {
@@ -78,6 +79,8 @@ final class GnmiSwitches implements SimulatedSwitches {
 
   @Override
   public void close() {
+    // gRPC would log a stack trace for each open stream.
+    LogManager.getLogManager().reset();
     timer.shutdownNow();
     server.shutdownNow();
   }

@@ -80,7 +80,7 @@ public final class RouteConnectorBenchmark {
       benchmark.measureChanges(switches);
       benchmark.checkHistory();
     } finally {
-      connector.destroyForcibly().waitFor();
+      connector.destroyForcibly();
       switches.close();
       benchmark.startCommand("cluster stop --directory cluster").waitFor();
     }

@@ -1,9 +1,9 @@
 package io.waveline.simulator.operations;
 
-import io.waveline.simulator.traffic.PortEffect;
 import static io.waveline.simulator.scenario.Ranges.requireRange;
 
 import io.waveline.simulator.traffic.Condition;
+import io.waveline.simulator.traffic.PortEffect;
 import io.waveline.simulator.traffic.ServiceMasks;
 
 /**
@@ -21,7 +21,8 @@ public record ReceiveQueueOverload(int queues, double delayMs, double lossRate)
   @Override
   public void applyTo(Site site) {
     int cable = site.selectCable(2 * site.getHost() + 1);
-    site.disturbances().addPortEffect(cable, site.interval(), PortEffect.Type.HOST_DISCARDS, lossRate / queues);
+    site.disturbances()
+        .addPortEffect(cable, site.interval(), PortEffect.Type.HOST_DISCARDS, lossRate / queues);
     site.disturbances()
         .addCondition(
             cable,

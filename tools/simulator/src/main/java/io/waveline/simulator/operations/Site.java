@@ -126,7 +126,10 @@ public record Site(
       disturbances.addPortEffect(
           directedLink, span, isPortDown ? PortEffect.Type.DOWN : PortEffect.Type.LOAD_FACTOR, 0);
     }
-    network.listCables(2 * host).forEach(uplink -> disturbances.addPortEffect(uplink, span, PortEffect.Type.SENDER_HALTED, 0));
+    network
+        .listCables(2 * host)
+        .forEach(
+            uplink -> disturbances.addPortEffect(uplink, span, PortEffect.Type.SENDER_HALTED, 0));
   }
 
   /** Returns the bytes per microsecond that the background load leaves of a logical link. */
