@@ -133,7 +133,8 @@ final class LossAssessor {
             .filter(window -> explainer.windows.get(window).startMs() >= fromMs)
             .mapToDouble(window -> logRatios[window])
             .summaryStatistics();
-    return removeScale(statistics.getSum() - Math.max(0, statistics.getMax()));
+    double remainder = statistics.getSum() - Math.max(0, statistics.getMax());
+return removeScale(Math.min(statistics.getSum(), 2 * remainder));
   }
 
   /** A flow that stands for several is still one observation. */

@@ -9,7 +9,7 @@ import java.util.List;
  * @param alternativeLinks the other directed links that the flows do not tell from {@code
  *     directedLink}
  * @param margin the evidence against the best other link
- * @param evidence against a healthy link, without the window that has the most, which may be one
+ * @param evidence against a healthy link, of which at most half comes from one window, which may be one
  *     burst
  * @param lowLoadEvidence the same for the windows since the link last may have been full
  * @param onsetMs the end of the first window with the loss

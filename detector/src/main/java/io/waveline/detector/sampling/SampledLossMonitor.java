@@ -28,8 +28,7 @@ public final class SampledLossMonitor {
   private static final long HISTORY_MS = 120_000;
 
   /**
-   * Two minutes without the window of the onset, and without the strongest one, which does not
-   * count.
+   * Two minutes, without the windows of the onset and of publication.
    */
   private static final int DETECTION_WINDOW_COUNT = 20;
 
