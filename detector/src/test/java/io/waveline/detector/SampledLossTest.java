@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -134,6 +135,35 @@ class SampledLossTest {
           .extracting(AdvisoryChange::reason)
           .isEqualTo(AdvisoryReason.RECOVERED);
     }
+  }
+
+  @Test
+  void recurringGapsAreNamedUnlikeOnePause() {
+    fabric.ingressIfindex =
+        flow ->
+            IntStream.range(0, TestFabric.SPINE_COUNT)
+                .filter(
+                    spine ->
+                        flow.sendsDataOver(
+                            TestFabric.getUplinkId(
+                                flow.destination / TestFabric.HOSTS_PER_RACK, spine)))
+                .map(spine -> 101 + spine)
+                .findFirst()
+                .orElse(0);
+    fabric.exportingRack = flow -> flow.destination / TestFabric.HOSTS_PER_RACK;
+    fabric.reportsInterfaces = false;
+    Predicate<TestFabric.Flow> isOutsideOutage =
+        flow -> !flow.sendsDataOver(UPLINK) || flow.endMs / 1000 % 5 >= 3;
+    runWindows(12, _ -> false);
+    fabric.isGenerated = isOutsideOutage;
+    runWindows(2, _ -> false);
+    fabric.isGenerated = _ -> true;
+    runWindows(4, _ -> false);
+    assertThat(listAdvisories()).isEmpty();
+    fabric.isGenerated = isOutsideOutage;
+    runWindows(8, _ -> false);
+    assertThat(listAdvisories()).containsExactly("SUSPECTED_FAULT [" + UPLINK + "]");
+    assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
   @Test

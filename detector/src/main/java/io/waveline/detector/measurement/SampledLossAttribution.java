@@ -31,9 +31,9 @@ final class SampledLossAttribution {
   private static final double MIN_DISCARDED_SHARE = 0.1;
 
   /** Sampling shows only a small part of the lost packets, so fewer discards explain none. */
-private static final int MIN_DISCARD_COUNT = 20;
+  private static final int MIN_DISCARD_COUNT = 20;
 
-/** Two losses are alike if their SACK shares differ by at most this factor. */
+  /** Two losses are alike if their SACK shares differ by at most this factor. */
   private static final double MAX_SHARE_RATIO = 4;
 
   private static final int MAX_INDEPENDENT_LOSS_COUNT = 2;
@@ -69,7 +69,9 @@ private static final int MIN_DISCARD_COUNT = 20;
     Optional<PortTraffic> output =
         ports.traffic().get(loss.directedLink() & 1).stream()
             .findFirst()
-            .filter(traffic -> traffic.toMs() > loss.onsetMs() && traffic.discardCount() >= MIN_DISCARD_COUNT);
+            .filter(
+                traffic ->
+                    traffic.toMs() > loss.onsetMs() && traffic.discardCount() >= MIN_DISCARD_COUNT);
     if (loss.ecnShare() > MAX_ECN_SHARE
         || output
             .filter(

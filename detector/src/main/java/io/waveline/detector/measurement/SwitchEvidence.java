@@ -86,7 +86,7 @@ public final class SwitchEvidence {
     this.deficits = deficits;
     this.ports = ports;
     sampledFaults = new SampledFaults(headers);
-    sources = List.of(missingTraffic, sampledFaults);
+    sources = List.of(missingTraffic, sampledFaults, headers.gaps);
   }
 
   public DeficitQuery getQuery() {
@@ -160,6 +160,7 @@ public final class SwitchEvidence {
       Observation observation) {
     Topology topology = observation.getTopology();
     headers.retainNamedFaults(isCandidateLink);
+    headers.gaps.advanceWindow(summary, isCandidateLink, observation.context());
     List<SampledLoss> sampledLosses =
         headers.advanceWindow(
             summary, observation, opaqueSwitches, link -> showsHighLoad(link, observation));
@@ -209,7 +210,7 @@ public final class SwitchEvidence {
 
   /** Returns whether the input that named the fault of {@code link} shows that it has ended. */
   public boolean showsRepair(int link) {
-    return headers.isRepaired(link);
+    return headers.isRepaired(link) || headers.gaps.isRepaired(link);
   }
 
   /** Returns whether any of the inputs shows an impairment of {@code link} in this window. */

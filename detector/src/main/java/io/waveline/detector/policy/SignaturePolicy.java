@@ -106,6 +106,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     HOST_DROPS("a policer or a queue in the host could drop the packets too"),
     SLOW_HOST("sampled packets do not rule out a cause in the host"),
     HOST_FACTOR("a busy host that slows all its flows by one factor fits nearly as well"),
+    ROUTE_CHANGES("repeated route changes could interrupt the traffic too"),
     BURSTS("short bursts could overflow the link's queue"),
     CONNECTION_WAIT("a fixed wait in the host's new connections could do the same"),
     TENANT_LIMIT("a limit on some of the host's services could do the same"),
@@ -168,6 +169,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
         load.portState() == PortState.SPARE_CAPACITY || (load.isKnown() && hasLasted);
     return Doubt.HOST_DROPS
         .keepUnless(!evidence.isHostLink())
+        .or(() -> Doubt.ROUTE_CHANGES.keepUnless(evidence.symptom() != Symptom.FLAPPING))
         .or(() -> Doubt.BURSTS.keepUnless(isQueueRuledOut))
         .or(() -> Doubt.UNSTABLE_FIT.keepUnless(state.winCount() >= CONFIRMED_WIN_COUNT));
   }

@@ -104,10 +104,11 @@ public final class HeaderScan {
 
   /** A large flow nearly always has some ACK with a SACK block, so it counts by their share. */
   private void addSwitch(List<SwitchMessage> messages) {
-    ackCounts =
-        new Long2IntOpenHashMap(
-            messages.stream().mapToInt(entry -> entry.message.getRecordCount()).sum() / 2);
-    messages.forEach(entry -> addMessage(entry.exporter, entry.message));
+    int sampleCount = messages.stream().mapToInt(entry -> entry.message.getRecordCount()).sum();
+    ackCounts = new Long2IntOpenHashMap(sampleCount / 2);
+    UplinkGaps gaps = new UplinkGaps(sampleCount);
+    messages.forEach(entry -> addMessage(entry.exporter, entry.message, gaps));
+    gaps.addGaps(messages.getFirst().exporter, topology, summary.gaps);
     summary.ackFlowCount += ackCounts.size();
     sackSamples.forEach(
         (hash, samples) -> {
@@ -122,7 +123,7 @@ public final class HeaderScan {
     sackSamples.clear();
   }
 
-  private void addMessage(int exporter, FlowMessage message) {
+  private void addMessage(int exporter, FlowMessage message, UplinkGaps gaps) {
     message.getDropNotifications().stream()
         .filter(DropNotification::isCausedByLoad)
         .forEach(drop -> addDrop(exporter, drop));
@@ -133,14 +134,21 @@ public final class HeaderScan {
       long source = LossyFlow.foldAddress(columns.sourceHigh[row], columns.sourceLow[row]);
       long destination =
           LossyFlow.foldAddress(columns.destinationHigh[row], columns.destinationLow[row]);
+      long hash =
+          LossyFlow.hashKey(
+              source,
+              destination,
+              columns.sourcePort[row],
+              columns.destinationPort[row],
+              windowStartMs);
+      // The interface is part of the key, so that the counts do not depend on the order of
+      // messages.
+      gaps.addSample(
+          columns.ingressIfindex[row],
+          hash ^ ((long) columns.ingressIfindex[row] << Integer.SIZE),
+          message.getExportTimeMs());
       if ((details & (SampleDetails.TCP | SampleDetails.TUNNELLED)) == SampleDetails.TCP) {
-        sampleHashes.add(
-            LossyFlow.hashKey(
-                source,
-                destination,
-                columns.sourcePort[row],
-                columns.destinationPort[row],
-                windowStartMs));
+        sampleHashes.add(hash);
         sampleLocations.add(exporter);
         sampleLocations.add(columns.ingressIfindex[row]);
         sampleLocations.add(columns.egressIfindex[row]);

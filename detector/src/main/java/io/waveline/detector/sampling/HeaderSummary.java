@@ -19,6 +19,9 @@ public final class HeaderSummary {
   /** The same by switch, for notifications without an egress interface. */
   final CounterMap switchDrops = new CounterMap();
 
+  /** The directed links with a gap; see {@link UplinkGaps}. */
+  final CounterMap gaps = new CounterMap();
+
   /** The directions of connections with a sampled ACK, summed over the switches. */
   long ackFlowCount;
 
@@ -35,6 +38,7 @@ public final class HeaderSummary {
       }
       merged.linkDrops.addFrom(reader);
       merged.switchDrops.addFrom(reader);
+      merged.gaps.addFrom(reader);
     }
     merged.flows.tailMap(merged.maxHash, false).clear();
     return merged;
@@ -63,5 +67,6 @@ public final class HeaderSummary {
         flows.entrySet(), (entry, _) -> entry.getValue().writeTo(writer.writeLong(entry.getKey())));
     linkDrops.writeTo(writer);
     switchDrops.writeTo(writer);
+    gaps.writeTo(writer);
   }
 }

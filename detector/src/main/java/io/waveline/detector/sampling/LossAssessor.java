@@ -134,7 +134,7 @@ final class LossAssessor {
             .mapToDouble(window -> logRatios[window])
             .summaryStatistics();
     double remainder = statistics.getSum() - Math.max(0, statistics.getMax());
-return removeScale(Math.min(statistics.getSum(), 2 * remainder));
+    return removeScale(Math.min(statistics.getSum(), 2 * remainder));
   }
 
   /** A flow that stands for several is still one observation. */

@@ -35,8 +35,8 @@ final class LossExplainer {
    */
   private static final double BACKGROUND_PRIOR_COUNT = 5;
 
-  /** In nats. */
-  private static final double CAUSE_COST = 9;
+  /** A cause costs this many nats beyond the logarithm of the number of links with lossy flows. */
+  private static final double CAUSE_COST = 5;
 
   private static final int MAX_CAUSE_COUNT = 512;
   private static final int MIN_CROSSING_COUNT = 3;
@@ -134,7 +134,7 @@ final class LossExplainer {
       LossCause cause = causes.remove(index);
       applyCause(cause, -1);
       LossCause refitted = fitLink(cause.directedLink());
-      if (refitted.logRatio() >= CAUSE_COST) {
+      if (isSignificant(refitted)) {
         causes.add(index++, refitted);
         applyCause(refitted, 1);
       }
@@ -159,11 +159,11 @@ final class LossExplainer {
                 !selectedLinks.contains(link)
                     && flows.getCrossings(link).indexes().size() >= MIN_CROSSING_COUNT)
         .mapToObj(this::fitLink)
-        .filter(cause -> cause.logRatio() >= CAUSE_COST)
+        .filter(this::isSignificant)
         .forEach(queue::add);
     while (!queue.isEmpty() && causes.size() < MAX_CAUSE_COUNT) {
       LossCause cause = fitLink(queue.remove().directedLink());
-      if (cause.logRatio() < CAUSE_COST) {
+      if (!isSignificant(cause)) {
         continue;
       }
       if (queue.isEmpty() || cause.logRatio() >= queue.element().logRatio()) {
@@ -174,6 +174,17 @@ final class LossExplainer {
       }
     }
     return causes.size() > previousCount;
+  }
+
+  /** A flow that stands for several is still one observation. */
+  private boolean isSignificant(LossCause cause) {
+    double cost = CAUSE_COST + FastLog.log(flows.crossingsByLink.size());
+    return cause.logRatio() >= cost
+        && cause.logRatio()
+                * flows.sumCrossings(cause, (_, entry, probability) -> probability * entry.weight())
+            >= cost
+                * flows.sumCrossings(
+                    cause, (_, entry, probability) -> probability * entry.weight() * entry.scale());
   }
 
   /** Finds the best span for shares that double from the least one, and then refines the share. */

@@ -9,8 +9,8 @@ import java.util.List;
  * @param alternativeLinks the other directed links that the flows do not tell from {@code
  *     directedLink}
  * @param margin the evidence against the best other link
- * @param evidence against a healthy link, of which at most half comes from one window, which may be one
- *     burst
+ * @param evidence against a healthy link, of which at most half comes from one window, which may be
+ *     one burst
  * @param lowLoadEvidence the same for the windows since the link last may have been full
  * @param onsetMs the end of the first window with the loss
  * @param sackShare the share of the ACKs to which the loss adds a SACK block

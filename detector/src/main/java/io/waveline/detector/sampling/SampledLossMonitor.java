@@ -27,9 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class SampledLossMonitor {
   private static final long HISTORY_MS = 120_000;
 
-  /**
-   * Two minutes, without the windows of the onset and of publication.
-   */
+  /** Two minutes, without the windows of the onset and of publication. */
   private static final int DETECTION_WINDOW_COUNT = 20;
 
   /** In nats, which equal missing lossy flows. */
@@ -40,6 +38,8 @@ public final class SampledLossMonitor {
    * loss.
    */
   private static final int MIN_NOTIFIED_DROP_COUNT = 10;
+
+  public final RecurringGaps gaps = new RecurringGaps();
 
   private final List<LossWindow> windows = new ArrayList<>();
   private final FlowSelector selector = new FlowSelector();
@@ -211,11 +211,13 @@ public final class SampledLossMonitor {
     TopologyChange.replaceKeys(causes, change::mapDirectedLink);
     TopologyChange.replaceKeys(namedFaults, change::mapDirectedLink);
     selector.clearScores();
+    gaps.changeTopology(change);
   }
 
   public void writeTo(BinaryWriter writer) {
     writer.writeList(windows, LossWindow::writeTo);
     selector.writeTo(writer);
+    gaps.writeTo(writer);
     writer.writeList(
         namedFaults.entrySet(),
         (entry, _) ->
@@ -232,6 +234,7 @@ public final class SampledLossMonitor {
     SampledLossMonitor monitor = new SampledLossMonitor();
     monitor.windows.addAll(reader.readList(LossWindow::readFrom));
     monitor.selector.readScores(reader);
+    monitor.gaps.readHistories(reader);
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       monitor.namedFaults.put(
           reader.readVarInt(), new NamedFault(reader.readFloat(), reader.readFloat()));
