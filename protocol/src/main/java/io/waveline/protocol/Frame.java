@@ -22,6 +22,9 @@ public sealed interface Frame {
 
   int NO_NODE = -1;
 
+  /** Added to the index of a sender's nearest node if the sender runs in that node's process. */
+  int EMBEDDED_FLAG = 1 << 30;
+
   long NO_HISTORY = 0;
 
   /** Sender to any node: requests its {@link Identity}. */

@@ -22,6 +22,7 @@ import io.waveline.protocol.sender.SenderListener;
 import io.waveline.runtime.Disk;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.EventLoop.IoWork;
+import io.waveline.runtime.Network;
 import io.waveline.runtime.security.Credentials;
 import io.waveline.runtime.system.FileDisk;
 import io.waveline.runtime.system.SystemRuntime;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,6 +105,7 @@ public final class Relay implements Closeable {
   private final Intake intake;
   private final UdpReceiver receiver;
   private final SystemRuntime runtime;
+  private final Network network;
   private final Forwarder forwarder;
   private final Thread forwarderThread;
   private final List<Thread> threads;
@@ -132,13 +135,24 @@ public final class Relay implements Closeable {
       @Nullable Credentials credentials,
       Discovery discovery)
       throws IOException {
+    return start(config, dataDirectory, credentials, discovery, SystemRuntime::getNetwork);
+  }
+
+  /** Starts a relay that delivers through the network that {@code networkFactory} returns. */
+  public static Relay start(
+      RelayConfig config,
+      Path dataDirectory,
+      @Nullable Credentials credentials,
+      Discovery discovery,
+      Function<SystemRuntime, Network> networkFactory)
+      throws IOException {
     Disk disk = new FileDisk(dataDirectory);
     FileChannel lockFile = FileChannel.open(dataDirectory.resolve("lock"), CREATE, WRITE);
     try {
       if (lockFile.tryLock() == null) {
         throw new InvalidInputException(dataDirectory + ": another relay is using this directory");
       }
-      return new Relay(config, disk, lockFile, credentials, discovery);
+      return new Relay(config, disk, lockFile, credentials, discovery, networkFactory);
     } catch (IOException | RuntimeException failure) {
       lockFile.close();
       throw failure;
@@ -150,7 +164,8 @@ public final class Relay implements Closeable {
       Disk disk,
       FileChannel lockFile,
       @Nullable Credentials credentials,
-      Discovery discovery)
+      Discovery discovery,
+      Function<SystemRuntime, Network> networkFactory)
       throws IOException {
     this.disk = disk;
     this.lockFile = lockFile;
@@ -208,16 +223,14 @@ public final class Relay implements Closeable {
       setPlacement(saved);
     }
     runtime = new SystemRuntime("relay", 1, credentials);
+    network = networkFactory.apply(runtime);
     forwarder = new Forwarder(spool, counts, runtime.getLoop(), this::createSender);
     if (previousSenderId != null) {
       forwarder.replaceSender(new BinaryReader(previousSenderId).readLong());
     }
     if (saved != null) {
       locator.probeSavedNodes(
-          runtime.getLoop(),
-          runtime.getNetwork(),
-          saved.getNodes(),
-          () -> forwarder.getSender().getSender());
+          runtime.getLoop(), network, saved.getNodes(), () -> forwarder.getSender().getSender());
     }
     forwarderThread = startThread("forwarder", () -> forwarder.forwardNextChunk(intake));
     threads =
@@ -318,7 +331,7 @@ public final class Relay implements Closeable {
     BlockingSender sender =
         new BlockingSender(
             runtime.getLoop(),
-            runtime.getNetwork(),
+            network,
             List.of(),
             BlockingSender.getDefaultBufferBytes(),
             new OutcomeRecorder());

@@ -28,6 +28,11 @@ public interface Network {
     return connect(endpoint, Connection.CONNECT_TIMEOUT_MS, handler);
   }
 
+  /** Returns whether connections to {@code endpoint} stay inside this process. */
+  default boolean isLocal(Endpoint endpoint) {
+    return false;
+  }
+
   /** A listening socket. */
   interface Listener {
     Endpoint getEndpoint();

@@ -17,6 +17,8 @@ import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.protocol.sender.MessageBatch;
 import io.waveline.runtime.Endpoint;
+import io.waveline.runtime.Environment;
+import io.waveline.runtime.LocalNetwork;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
 import io.waveline.storage.segment.CopyPolicy;
@@ -55,6 +57,7 @@ final class PipelineCluster {
   private final long maxBufferedBytes;
   private final Retention retention;
   private final Map<Integer, Analyzer> analyzers = new TreeMap<>();
+  private final Map<Integer, Environment> embeddedEnvironments = new TreeMap<>();
   private final List<TestSender> senders = new ArrayList<>();
 
   PipelineCluster(int nodeCount) {
@@ -158,16 +161,34 @@ final class PipelineCluster {
                     })),
             EncodedTopology.of(TestFabric.TOPOLOGY),
             AnalysisSettings.DEFAULT);
+    Environment process = getMachine(id).start();
+    LocalNetwork network = new LocalNetwork(process.loop(), process.network());
+    embeddedEnvironments.put(
+        id,
+        new Environment(
+            process.loop(),
+            network.createClient(process.loop(), process.network(), member.ingestAddress()),
+            process.disk()));
     try {
-      analyzers.put(id, Analyzer.start(getMachine(id).start(), config));
+      analyzers.put(
+          id, Analyzer.start(new Environment(process.loop(), network, process.disk()), config));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
   }
 
   TestSender startSender(String host, int firstRack, int endRack) {
+    return startSender(simulation.getMachine(host).start(), firstRack, endRack);
+  }
+
+  /** Starts a sender in the present process of node {@code id}. */
+  TestSender startEmbeddedSender(int id) {
+    return startSender(embeddedEnvironments.get(id), 0, 0);
+  }
+
+  private TestSender startSender(Environment environment, int firstRack, int endRack) {
     List<Endpoint> seeds = members.stream().map(Member::ingestAddress).toList();
-    senders.add(new TestSender(simulation.getMachine(host).start(), seeds, firstRack, endRack));
+    senders.add(new TestSender(environment, seeds, firstRack, endRack));
     return senders.getLast();
   }
 

@@ -46,7 +46,7 @@ public final class Sender {
   private final long senderId;
   private final Backlog backlog = new Backlog();
   private final BatchBuilder builder = new BatchBuilder(null, this::submit);
-  private final SiteLocator siteLocator = new SiteLocator();
+  private final SiteLocator siteLocator;
   private final ClusterBinding binding = new ClusterBinding();
   private final SessionPool sessions;
   private final Dispatcher dispatcher;
@@ -91,6 +91,7 @@ public final class Sender {
     this.bufferBytes = bufferBytes;
     this.listener = listener;
     senderId = loop.getRandom().nextLong();
+    siteLocator = new SiteLocator(network);
     SessionEvents events = new SessionEvents();
     sessions =
         new SessionPool(

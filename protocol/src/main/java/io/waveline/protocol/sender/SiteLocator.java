@@ -2,6 +2,7 @@ package io.waveline.protocol.sender;
 
 import io.waveline.protocol.Frame;
 import io.waveline.runtime.Endpoint;
+import io.waveline.runtime.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,12 @@ final class SiteLocator {
 
   private final Map<Endpoint, RoundTrip> roundTrips = new HashMap<>();
 
+  private final Network network;
+
+  SiteLocator(Network network) {
+    this.network = network;
+  }
+
   void recordRoundTrip(Endpoint node, long durationMs) {
     roundTrips.merge(
         node,
@@ -26,10 +33,16 @@ final class SiteLocator {
             new RoundTrip(Math.min(known.shortestMs(), durationMs), known.sampleCount() + 1));
   }
 
-  /** Returns {@link Frame#NO_NODE} unless a quarter of the measured nodes are clearly farther. */
+  /**
+   * Returns {@link Frame#NO_NODE} unless the sender is embedded, or a quarter of the measured nodes
+   * are clearly farther.
+   */
   int findNearestIndex(List<Endpoint> nodes) {
     List<Map.Entry<Integer, Long>> measured = new ArrayList<>();
     for (int index = 0; index < nodes.size(); index++) {
+      if (network.isLocal(nodes.get(index))) {
+        return index + Frame.EMBEDDED_FLAG;
+      }
       RoundTrip roundTrip = roundTrips.get(nodes.get(index));
       if (roundTrip != null && roundTrip.sampleCount() >= MIN_SAMPLE_COUNT) {
         measured.add(Map.entry(index, roundTrip.shortestMs()));

@@ -9,6 +9,7 @@ import io.waveline.protocol.client.ClusterSeeds;
 import io.waveline.relay.Relay;
 import io.waveline.relay.RelayConfig;
 import io.waveline.runtime.Environment;
+import io.waveline.runtime.LocalNetwork;
 import io.waveline.runtime.security.Credentials;
 import io.waveline.runtime.system.FileDisk;
 import io.waveline.runtime.system.SystemRuntime;
@@ -120,10 +121,12 @@ public final class NodeServer implements Closeable {
         startTask(() -> InitialTopology.load(settings, dataDirectory));
     Future<HttpServer> http =
         startTask(() -> HttpServer.start(settings, credentials, node, metrics));
+    LocalNetwork network;
     try {
       SystemRuntime runtime = new SystemRuntime("node", settings.getThreadCount(), credentials);
       resources.push(runtime::close);
-      startAnalyzer(settings, runtime, getResult(topology).orElse(null), dataDirectory);
+      network = new LocalNetwork(runtime.getLoop(), runtime.getNetwork());
+      startAnalyzer(settings, runtime, network, getResult(topology).orElse(null), dataDirectory);
     } finally {
       resources.push(getResult(http));
     }
@@ -150,7 +153,12 @@ public final class NodeServer implements Closeable {
               relayConfig,
               dataDirectory.resolve(RELAY_DIRECTORY),
               credentials,
-              new Relay.Discovery(seeds.clusterId(), List.of(), () -> seeds));
+              new Relay.Discovery(seeds.clusterId(), List.of(), () -> seeds),
+              relayRuntime ->
+                  network.createClient(
+                      relayRuntime.getLoop(),
+                      relayRuntime.getNetwork(),
+                      settings.localMember().ingestAddress()));
       resources.push(relay);
       embeddedRelay = relay;
       metrics.setRelay(relay);
@@ -165,6 +173,7 @@ public final class NodeServer implements Closeable {
   private void startAnalyzer(
       NodeSettings settings,
       SystemRuntime runtime,
+      LocalNetwork network,
       InitialTopology.@Nullable Parsed initial,
       Path dataDirectory)
       throws IOException {
@@ -175,7 +184,8 @@ public final class NodeServer implements Closeable {
             settings.getPipelineConfig(),
             initial == null ? null : initial.topology(),
             settings.getAnalysisSettings());
-    Environment environment = runtime.createEnvironment(dataDirectory);
+    Environment environment =
+        new Environment(runtime.getLoop(), network, new FileDisk(dataDirectory));
     resources.addLast(PidFile.acquire(dataDirectory.resolve(LOCK_FILE)));
     KernelOomKills.recordNewKills(KernelOomKills.VMSTAT_FILE, dataDirectory);
     Optional<LoopbackFounding> founding = LoopbackFounding.findPending(settings);

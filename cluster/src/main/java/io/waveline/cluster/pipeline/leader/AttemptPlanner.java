@@ -9,6 +9,7 @@ import io.waveline.common.ContentHash;
 import io.waveline.consensus.LiveMember;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
+import io.waveline.protocol.Frame;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -46,13 +47,18 @@ final class AttemptPlanner {
 
   private record Layout(int[] ends, int[] owners, double cost) {}
 
+  /** The zone of a switch's main sender, and the member that embeds it, or {@code NO_NODE}. */
+  private record Source(String zone, int memberId) {
+    static final Source UNKNOWN = new Source(Locality.UNKNOWN_ZONE, Frame.NO_NODE);
+  }
+
   private final ContentHash topologyHash;
 
   /** Each switch's share of the load; they add up to about 1. */
   private final double[] switchWeights;
 
   private final double[] expectedWeights;
-  private final String[] switchZones;
+  private final Source[] switchSources;
   private final NodeSpeeds speeds = new NodeSpeeds();
 
   /** Until load is measured, a switch is expected to export in proportion to its hosts. */
@@ -67,8 +73,8 @@ final class AttemptPlanner {
     double total = Arrays.stream(weights).sum();
     expectedWeights = Arrays.stream(weights).map(weight -> weight / total).toArray();
     switchWeights = expectedWeights.clone();
-    switchZones = new String[weights.length];
-    Arrays.fill(switchZones, Locality.UNKNOWN_ZONE);
+    switchSources = new Source[weights.length];
+    Arrays.fill(switchSources, Source.UNKNOWN);
   }
 
   ContentHash getTopologyHash() {
@@ -103,17 +109,21 @@ final class AttemptPlanner {
     Map<Integer, String> zoneById = new HashMap<>();
     live.forEach(node -> zoneById.put(node.member().id(), node.member().zone()));
     for (int shard = 0; shard < loads.size(); shard++) {
-      int nodeIndex = loads.get(shard).nearestNodeIndex();
-      String zone =
-          nodeIndex < 0 || nodeIndex >= assignment.nodes().size()
-              ? Locality.UNKNOWN_ZONE
-              : zoneById.getOrDefault(
-                  assignment.nodes().get(nodeIndex).id(), Locality.UNKNOWN_ZONE);
+      int nearest = loads.get(shard).nearestNodeIndex();
+      int nodeIndex = nearest & ~Frame.EMBEDDED_FLAG;
+      Source source = Source.UNKNOWN;
+      if (nodeIndex >= 0 && nodeIndex < assignment.nodes().size()) {
+        int memberId = assignment.nodes().get(nodeIndex).id();
+        source =
+            new Source(
+                zoneById.getOrDefault(memberId, Locality.UNKNOWN_ZONE),
+                nearest == nodeIndex ? Frame.NO_NODE : memberId);
+      }
       Arrays.fill(
-          switchZones,
+          switchSources,
           assignment.getFirstSwitch(shard),
           assignment.shards().get(shard).endSwitch(),
-          zone);
+          source);
     }
   }
 
@@ -213,12 +223,16 @@ final class AttemptPlanner {
   }
 
   private Locality createLocality(int[] ends, List<LiveMember> live) {
-    return new Locality(
+    List<Source> sources =
         IntStream.range(0, ends.length)
             .map(shard -> ((shard == 0 ? 0 : ends[shard - 1]) + ends[shard]) / 2)
             .mapToObj(
-                middle -> middle < switchZones.length ? switchZones[middle] : Locality.UNKNOWN_ZONE)
-            .toList(),
+                middle -> middle < switchSources.length ? switchSources[middle] : Source.UNKNOWN)
+            .toList();
+    List<Integer> liveIds = live.stream().map(node -> node.member().id()).toList();
+    return new Locality(
+        sources.stream().map(Source::zone).toList(),
+        sources.stream().map(source -> liveIds.indexOf(source.memberId())).toList(),
         live.stream().map(node -> node.member().zone()).toList());
   }
 

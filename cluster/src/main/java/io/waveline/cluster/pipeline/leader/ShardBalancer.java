@@ -43,7 +43,7 @@ final class ShardBalancer {
    * Returns an owner for each shard, with loads in proportion to {@code capacities}. A shard that
    * moves is sent again, so a node gives up only its surplus. The shards without an owner are
    * handed out in runs, which keeps a node's exporters close together in the fabric. A shard leaves
-   * its senders' zone only if no node there has room.
+   * the node that receives it, or its senders' zone, only if no node there has room.
    *
    * @param previousOwners indexes into {@code capacities}, or {@link #NO_OWNER}
    */
@@ -52,13 +52,11 @@ final class ShardBalancer {
     double[] deficits = computeTargets(shardLoads, capacities);
     int[] owners = new int[previousOwners.length];
     Arrays.fill(owners, NO_OWNER);
-    for (boolean isLocalPass : new boolean[] {true, false}) {
+    for (Locality.Scope scope : Locality.Scope.values()) {
       IntFunction<IntPredicate> getCandidates =
           shard ->
               node ->
-                  node != NO_OWNER
-                      && capacities[node] > 0
-                      && (!isLocalPass || locality.isLocal(shard, node));
+                  node != NO_OWNER && capacities[node] > 0 && locality.isWithin(scope, shard, node);
       for (int shard = 0; shard < owners.length; shard++) {
         int owner = previousOwners[shard];
         if (owners[shard] == NO_OWNER
@@ -77,7 +75,7 @@ final class ShardBalancer {
         if (!isCandidate.test(receiver) || deficits[receiver] < shardLoads[shard] / 2) {
           receiver = findLargestDeficit(deficits, isCandidate);
         }
-        if (!isLocalPass || (receiver != NO_OWNER && deficits[receiver] > 0)) {
+        if (scope == Locality.Scope.CLUSTER || (receiver != NO_OWNER && deficits[receiver] > 0)) {
           owners[shard] = receiver;
           deficits[receiver] -= shardLoads[shard];
         }

@@ -28,6 +28,7 @@ class ShardBalancerTest {
     Locality locality =
         new Locality(
             Collections.nCopies(loads.length, Locality.UNKNOWN_ZONE),
+            Collections.nCopies(loads.length, ShardBalancer.NO_OWNER),
             Collections.nCopies(nodeCount, "a"));
     int[] owners = ShardBalancer.assignOwners(loads, noOwners, capacities, locality);
     assertThat(ShardBalancer.computeImbalance(loads, owners, capacities)).isLessThan(1.5);
