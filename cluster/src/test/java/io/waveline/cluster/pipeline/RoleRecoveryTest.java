@@ -5,9 +5,12 @@ import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.state.Command;
+import io.waveline.common.LittleEndian;
 import io.waveline.common.Windows;
 import io.waveline.window.AnalysisSettings;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,7 +69,6 @@ class RoleRecoveryTest {
     assertThat(cluster.getLocalizerId()).as("localizer").isNotEqualTo(slowId);
   }
 
-  /** Any four of six fragments suffice, so a sixth of the stored bytes replaces the lost ones. */
   @Test
   void survivorsWriteOnlyTheLostFragmentsOfOpenWindows() {
     PipelineCluster cluster = new PipelineCluster(7);
@@ -79,22 +81,42 @@ class RoleRecoveryTest {
       sender.addMessage(index % RACK_COUNT, 0, 6_000 + index);
     }
     cluster.simulation.runFor(5_000);
-    long totalBytes = sumStoredBytes(cluster);
-    cluster.getMachine(cluster.findPlainOwnerId()).kill();
-    long remainingBytes = sumStoredBytes(cluster);
+    int failedId = cluster.findPlainOwnerId();
+    Map<Long, Integer> fragmentCounts = countFragments(cluster, failedId);
+    assertThat(fragmentCounts.values()).hasSizeGreaterThan(3).containsOnly(6);
+    cluster.getMachine(failedId).kill();
+    assertThat(countFragments(cluster, failedId)).containsValue(5);
 
     cluster.simulation.runFor(10_000);
 
-    // The failed owner's seventh of the records is sent and stored again too.
-    assertThat(sumStoredBytes(cluster) - remainingBytes)
-        .as("bytes written again")
-        .isLessThan(totalBytes / 2);
+    assertThat(countFragments(cluster, failedId)).containsAllEntriesOf(fragmentCounts);
   }
 
-  private static long sumStoredBytes(PipelineCluster cluster) {
-    return cluster.listRunningIds().stream()
-        .mapToLong(id -> cluster.getStatistics(id).storedSegmentBytes())
-        .sum();
+  /** Counts the running nodes' fragments by segment hash, except those of one origin. */
+  private static Map<Long, Integer> countFragments(PipelineCluster cluster, int ignoredOriginId) {
+    int originOffset = 17;
+    int hashOffset = 21;
+    int lengthOffset = 37;
+    int headerBytes = 49;
+    Map<Long, Integer> counts = new HashMap<>();
+    for (int id : cluster.listRunningIds()) {
+      for (byte[] file :
+          cluster
+              .getMachine(id)
+              .getDisk()
+              .copyFiles()
+              .subMap("segments/0", "segments/9")
+              .values()) {
+        for (int offset = 1;
+            offset + headerBytes < file.length;
+            offset += headerBytes + LittleEndian.getInt(file, offset + lengthOffset)) {
+          if (LittleEndian.getInt(file, offset + originOffset) != ignoredOriginId) {
+            counts.merge(LittleEndian.getLong(file, offset + hashOffset), 1, Integer::sum);
+          }
+        }
+      }
+    }
+    return counts;
   }
 
   private static void cutTreeLink(PipelineCluster cluster) {
