@@ -60,6 +60,17 @@ final class RedundantCablesTest {
   }
 
   @Test
+  void usesTheLogicalInterfaceOfAnUnlistedPort() {
+    RedundantFabric fabric = new RedundantFabric(2);
+    fabric.reportsUnlistedPorts = true;
+    fabric.runWindows(HEALTHY_WINDOWS, HEALTHY).runUntilAlarmChange(delayLink("t3-s0-0"));
+    assertThat(fabric.listAlarmChanges()).containsExactly("t3-s0-0 raised");
+    assertThat(fabric.verdicts.getLast().details().diagnostics().inputProblems())
+        .extracting(InputProblem::kind)
+        .isSubsetOf(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER);
+  }
+
+  @Test
   void unreportedMembersGetOneAdvisory() {
     RedundantFabric fabric = new RedundantFabric(2);
     fabric.reportsMembers = false;

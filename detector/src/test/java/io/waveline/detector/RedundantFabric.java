@@ -46,10 +46,14 @@ final class RedundantFabric {
   private static final int FLOWS_PER_WINDOW = 700;
   private static final int FIRST_UPLINK_IFINDEX = 100;
   private static final int FIRST_LAG_IFINDEX = 1000;
+  private static final int UNLISTED_IFINDEX_OFFSET = 5000;
   private static final long START_MS = 1_800_000_000_000L;
 
   /** Whether records have the ifindex of the member, and not of its LAG. */
   boolean reportsMembers = true;
+
+  /** Whether the inventory's ifindexes are logical ones, and records also have physical ports. */
+  boolean reportsUnlistedPorts;
 
   /** The cable on which all hosts send, or -1 for both. */
   int activeCable = -1;
@@ -207,6 +211,11 @@ final class RedundantFabric {
                 flow.key, flow.isStalled, flow.octets, flow.durationMs, flow.endMs);
         record.ingressIfindex = flow.data.ingressIfindex;
         record.egressIfindex = flow.data.egressIfindex;
+        if (reportsUnlistedPorts) {
+          record.tcpSequence = record.egressIfindex;
+          record.ingressIfindex += UNLISTED_IFINDEX_OFFSET;
+          record.egressIfindex += UNLISTED_IFINDEX_OFFSET;
+        }
         writer.addRecord(record);
       }
     }

@@ -25,6 +25,11 @@ public final class Bundles {
   /** By directed link; empty without bundles. */
   private final int[] bundleIndexes;
 
+  /** One bit for each directed link stays in the cache, which {@link #bundleIndexes} does not. */
+  private final BitSet bundledLinks = new BitSet();
+
+  private final int[] leaders;
+
   private final Long2ObjectMap<int[]> linksByInterface = new Long2ObjectOpenHashMap<>();
   private final BitSet multiChassisSwitches = new BitSet();
 
@@ -39,8 +44,10 @@ public final class Bundles {
     for (int bundle = 0; bundle < members.size(); bundle++) {
       for (int member : members.get(bundle)) {
         bundleIndexes[member] = bundle;
+        bundledLinks.set(member);
       }
     }
+    leaders = members.stream().mapToInt(links -> links[0]).toArray();
   }
 
   public int size() {
@@ -53,7 +60,7 @@ public final class Bundles {
 
   /** Returns the index of the bundle that contains {@code directedLink}, or NONE. */
   public int findBundle(int directedLink) {
-    return isEmpty() ? Topology.NONE : bundleIndexes[directedLink];
+    return bundledLinks.get(directedLink) ? bundleIndexes[directedLink] : Topology.NONE;
   }
 
   /** Returns the directed links of the bundle with index {@code bundle}, in ascending order. */
@@ -70,7 +77,7 @@ public final class Bundles {
   /** Returns the leader of the bundle of {@code directedLink}, or that link without one. */
   public int getLeader(int directedLink) {
     int bundle = findBundle(directedLink);
-    return bundle == Topology.NONE ? directedLink : members.get(bundle)[0];
+    return bundle == Topology.NONE ? directedLink : leaders[bundle];
   }
 
   /**

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     samplingInterval} above 0 then overrides that of records and options.
  * @param isCountersVerified whether the operator has verified that no vendor-specific element of
  *     the switch's records counts traffic that the standard counters omit
- * @param prefixes all addresses and prefixes of a host, sorted; empty for a switch
+ * @param prefixes all addresses and prefixes of a host, sorted; of a switch, its VTEP address if it
+ *     has one
  * @param routeFeed the name of the feed that sends a switch's routes; by default its region
  */
 public record Device(
@@ -122,6 +123,20 @@ public record Device(
 
   /** Returns this switch in another route feed. An empty name stands for its region. */
   public Device withRouteFeed(String feedName) {
+    return copySwitch(prefixes, feedName.isEmpty() ? region : feedName);
+  }
+
+  /** Returns this switch as the VXLAN tunnel endpoint (VTEP) of its hosts; null for none. */
+  public Device withVtepAddress(@Nullable IpAddress vtepAddress) {
+    return copySwitch(
+        vtepAddress == null ? List.of() : List.of(Prefix.ofAddress(vtepAddress)), routeFeed);
+  }
+
+  public @Nullable IpAddress getVtepAddress() {
+    return isHost() || prefixes.isEmpty() ? null : prefixes.getFirst().address();
+  }
+
+  private Device copySwitch(List<Prefix> newPrefixes, String newRouteFeed) {
     return new Device(
         name,
         role,
@@ -134,8 +149,8 @@ public record Device(
         isEcmpVerified,
         isSamplingVerified,
         isCountersVerified,
-        prefixes,
-        feedName.isEmpty() ? region : feedName);
+        newPrefixes,
+        newRouteFeed);
   }
 
   boolean hasNamedRouteFeed() {

@@ -46,6 +46,31 @@ public record HostRange(IpAddress first, IpAddress last, int host) {
     return ranges;
   }
 
+  /**
+   * Returns the addresses by which the fabric routes to this range: the host's VTEP, or else its
+   * own.
+   */
+  public HostRange toRoutedRange(Topology topology) {
+    IpAddress vtep = topology.getDevice(topology.getAttachedSwitch(host)).getVtepAddress();
+    return vtep == null ? this : new HostRange(vtep, vtep, host);
+  }
+
+  /**
+   * Returns the ranges in the order of their {@link #toRoutedRange routed} addresses. Those of one
+   * VTEP are grouped by their switches, with multihomed hosts first.
+   */
+  public static List<HostRange> listInRoutedOrder(Topology topology) {
+    List<HostRange> ranges = listRanges(topology);
+    if (topology.hasVteps()) {
+      ranges.sort(
+          Comparator.comparing(
+                  (HostRange range) -> range.toRoutedRange(topology).first,
+                  Prefix::compareAddresses)
+              .thenComparingInt(range -> -topology.getAttachmentGroup(range.host)));
+    }
+    return ranges;
+  }
+
   /** Returns the largest prefix that starts at {@code first} and ends within this range. */
   public Prefix findFirstPrefix() {
     Prefix prefix =

@@ -46,6 +46,7 @@ final class InventoryCsv {
   private static final String SAMPLING_VERIFIED = "sampling_verified";
   private static final String COUNTERS_VERIFIED = "counters_verified";
   private static final String ROUTE_FEED = "route_feed";
+  private static final String VTEP_ADDRESS = "vtep_address";
   private static final String SPEED_VERIFIED = "speed_verified";
 
   private InventoryCsv() {}
@@ -78,12 +79,16 @@ final class InventoryCsv {
 
   static void writeDevices(Path file, List<Device> devices) throws IOException {
     List<String> header = new ArrayList<>(DEVICE_COLUMNS);
-    boolean hasRouteFeeds = devices.stream().anyMatch(Device::hasNamedRouteFeed);
+    boolean hasVteps = devices.stream().anyMatch(device -> device.getVtepAddress() != null);
+    boolean hasRouteFeeds = hasVteps || devices.stream().anyMatch(Device::hasNamedRouteFeed);
     if (hasRouteFeeds || devices.stream().anyMatch(Device::hasVerifiedValues)) {
       header.addAll(List.of(ECMP_VERIFIED, SAMPLING_VERIFIED, COUNTERS_VERIFIED));
     }
     if (hasRouteFeeds) {
       header.add(ROUTE_FEED);
+    }
+    if (hasVteps) {
+      header.add(VTEP_ADDRESS);
     }
     writeRows(file, header, devices, InventoryCsv::formatDevice);
   }
@@ -120,7 +125,7 @@ final class InventoryCsv {
     if (role.equalsIgnoreCase(Device.HOST_ROLE)) {
       return Device.ofHost(name, region, parsePrefixes(row, name));
     }
-    IpAddress address = parseAddress(row);
+    IpAddress address = parseAddress(row, "address");
     EcmpHash hash =
         switch (row.getText("ecmp_hash").toLowerCase(Locale.ROOT)) {
           case "murmur3" -> EcmpHash.MURMUR3;
@@ -156,15 +161,16 @@ final class InventoryCsv {
             row.getOptionalBoolean(ECMP_VERIFIED),
             row.getOptionalBoolean(SAMPLING_VERIFIED),
             row.getOptionalBoolean(COUNTERS_VERIFIED))
-        .withRouteFeed(row.getOptionalText(ROUTE_FEED));
+        .withRouteFeed(row.getOptionalText(ROUTE_FEED))
+        .withVtepAddress(parseAddress(row, VTEP_ADDRESS));
   }
 
-  private static @Nullable IpAddress parseAddress(CsvTable row) {
-    String text = row.getText("address");
+  private static @Nullable IpAddress parseAddress(CsvTable row, String column) {
+    String text = row.getOptionalText(column);
     try {
       return text.isEmpty() ? null : IpAddress.parse(text);
     } catch (IllegalArgumentException _) {
-      throw row.createFieldError("address", "an IPv4 or IPv6 address");
+      throw row.createFieldError(column, "an IPv4 or IPv6 address");
     }
   }
 

@@ -226,6 +226,11 @@ public final class Topology {
     return hostPrefixes.listPrefixes(host - switchCount);
   }
 
+  /** Returns whether a switch has a {@link Device#getVtepAddress VTEP address}. */
+  public boolean hasVteps() {
+    return Arrays.stream(switches).anyMatch(device -> device.getVtepAddress() != null);
+  }
+
   /** Returns whether a host has several addresses or a prefix. */
   public boolean hasHostPrefixes() {
     return !hostPrefixes.hasOneAddressPerHost();

@@ -4,11 +4,13 @@ import io.waveline.common.IpAddress;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -92,7 +94,37 @@ public final class TopologyBuilder {
           "host '" + devices.get(uncabledHost).name() + "' has no link; a host has at least one");
     }
     require(!devices.isEmpty(), "the inventory has %s devices", 0);
-    return new Topology(new CanonicalOrder(devices, links, linkEnds.toIntArray()));
+    Topology topology = new Topology(new CanonicalOrder(devices, links, linkEnds.toIntArray()));
+    if (topology.hasVteps()) {
+      validateOverlay(topology);
+    }
+    return topology;
+  }
+
+  private static void validateOverlay(Topology topology) {
+    for (int index = 0; index < topology.getSwitchCount(); index++) {
+      Device device = topology.getDevice(index);
+      IpAddress vtep = device.getVtepAddress();
+      require(
+          vtep != null || device.ecmpHash() == EcmpHash.OPAQUE,
+          "ecmp_hash of '%s' must be opaque: between switches with a vtep_address it hashes an outer header that no record states",
+          device.name());
+      require(
+          vtep == null || topology.findHost(vtep) == Topology.NONE,
+          "vtep_address of '%s' is an address of a host",
+          device.name());
+    }
+    for (int host = topology.getSwitchCount(); host < topology.getDeviceCount(); host++) {
+      require(
+          Arrays.stream(topology.listAttachedSwitches(host))
+                  .mapToObj(
+                      device -> Optional.ofNullable(topology.getDevice(device).getVtepAddress()))
+                  .distinct()
+                  .count()
+              == 1,
+          "the switches of host '%s' must have the same vtep_address",
+          topology.getDeviceName(host));
+    }
   }
 
   /** Returns the position, in the order of addition, of a host without a link, or -1. */

@@ -35,6 +35,7 @@ final class TopologyCodec {
         topology.hasBundleIfindexes()
                 || topology.hasMultihomedHosts()
                 || topology.hasHostPrefixes()
+                || topology.hasVteps()
                 || topology.hasNamedRouteFeeds()
             ? BUNDLES_VERSION
             : topology.hasVerifiedValues()
@@ -150,9 +151,12 @@ final class TopologyCodec {
     List<Prefix> prefixes =
         version >= BUNDLES_VERSION ? reader.readList(_ -> readPrefix(reader)) : List.of();
     String routeFeed = version >= BUNDLES_VERSION ? reader.readString() : "";
-    return prefixes.isEmpty()
-        ? device.withRouteFeed(routeFeed)
-        : Device.ofHost(device.name(), device.region(), prefixes);
+    if (prefixes.isEmpty()) {
+      return device.withRouteFeed(routeFeed);
+    }
+    return device.isHost()
+        ? Device.ofHost(device.name(), device.region(), prefixes)
+        : device.withRouteFeed(routeFeed).withVtepAddress(prefixes.getFirst().address());
   }
 
   private static Prefix readPrefix(BinaryReader reader) {

@@ -104,6 +104,17 @@ final class BundledTopologyTest {
                 .map(prefix -> nested.findDevice(hostByPrefix.get(prefix)))
                 .orElse(Topology.NONE);
         assertThat(nested.findHost(address)).isEqualTo(expected);
+        IpAddress other = createAddress(random);
+        int[] hosts = new int[2];
+        nested
+            .getHostIndex()
+            .findDevices(
+                new long[] {address.high(), other.high()},
+                new long[] {address.low(), other.low()},
+                2,
+                hosts,
+                new long[2]);
+        assertThat(hosts).containsExactly(expected, nested.findHost(other));
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.waveline.fabric;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.waveline.common.IpAddress;
@@ -105,6 +106,44 @@ final class BundledTracingTest {
                 createTracer(topology).traceFlow(key, 0, 0, 2 * topology.findLink("D1")).hops()))
         .containsEntry("U1", 0.5)
         .containsEntry("U2", 0.5);
+  }
+
+  @Test
+  void tracesHostsOverTheRoutesToTheirVteps() {
+    Map<String, String> vteps = Map.of("t1", "10.9.0.3", "t2", "10.9.0.2");
+    Topology topology =
+        createOverlay(
+            BundledTopologyTest.parseTopology(
+                BundledTopologyTest.DEVICES.replace("murmur3", "opaque"),
+                BundledTopologyTest.LINKS.replaceAll("D2,.*\\n", "")),
+            vteps);
+    assertThat(
+            Topology.decode(topology.encode())
+                .getDevice(topology.findDevice("t2"))
+                .getVtepAddress())
+        .isEqualTo(IpAddress.parse("10.9.0.2"));
+    assertThat(new ShortestPathRoutes(topology).deriveUpdates(0))
+        .allMatch(update -> update.prefix().address().isIpv4());
+    FlowKey key = new FlowKey(IpAddress.parse("fd00::1"), IpAddress.parse("fd00:1::9"), 1, 2, 6);
+    for (FlowKey direction : List.of(key, key.reverse())) {
+      assertProbabilities(
+          topology, direction, createTracer(topology).traceFlow(direction, 0, 0).hops());
+    }
+    assertThatThrownBy(() -> createOverlay(small, vteps))
+        .hasMessageContaining("must have the same vtep_address");
+  }
+
+  private static Topology createOverlay(Topology underlay, Map<String, String> vtepsBySwitch) {
+    TopologyBuilder builder = new TopologyBuilder();
+    for (int index = 0; index < underlay.getDeviceCount(); index++) {
+      Device device = underlay.getDevice(index);
+      String vtep = vtepsBySwitch.get(device.name());
+      builder.addDevice(vtep == null ? device : device.withVtepAddress(IpAddress.parse(vtep)));
+    }
+    IntStream.range(0, underlay.getLinkCount())
+        .mapToObj(underlay::getLink)
+        .forEach(builder::addLink);
+    return builder.build();
   }
 
   private static int[] listNextHops(List<RouteUpdate> updates, String deviceName) {

@@ -59,6 +59,11 @@ public final class FlowRecord {
   public int protocol;
   public int classOfService;
   public int tcpFlags;
+
+  /**
+   * Without {@link #HAS_TCP_SEQUENCE}: the logical interface that contains the port {@link
+   * #egressIfindex}, or 0.
+   */
   public int tcpSequence;
 
   /** The {@link SampleDetails} of a sampled packet header. */

@@ -317,6 +317,17 @@ class ExporterVariantsTest {
             tuple(96L, 7, 0, FlowRecord.TAGGED_FRAMES));
   }
 
+  @Test
+  void keepsTheLogicalInterfaceOfAPhysicalEgressPort() {
+    sendPayload(
+        buildIpfix(
+            buildIpfixTemplate(256, 1, 4, 14, 4, 253, 4),
+            buildSet(256, encode(4, 64, 500, 49, 64, 50, 50))));
+    assertThat(sink.records)
+        .extracting("egressIfindex", "tcpSequence")
+        .containsExactly(tuple(49, 500), tuple(50, 0));
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1_000_000_000, 1L << 32})
   void keepsDurationsWithEitherUnitOfTheNtpFraction(long unitsPerSecond) {

@@ -64,6 +64,7 @@ final class RecordNormalizer {
   private static final int MAX_SAMPLING_INTERVAL = 1 << 24;
   private static final int UDP = 17;
 
+  private final Topology topology;
   private final FabricLayout layout;
   private final Int2ObjectMap<ExporterCorrection> corrections;
   private final ExportTally tally;
@@ -77,6 +78,7 @@ final class RecordNormalizer {
 
   RecordNormalizer(
       Topology topology, Int2ObjectMap<ExporterCorrection> corrections, ExportTally tally) {
+    this.topology = topology;
     this.corrections = corrections;
     this.tally = tally;
     layout = FabricLayout.of(topology);
@@ -120,6 +122,31 @@ final class RecordNormalizer {
         inspectRecord(columns, message, selectedRows[position]);
       }
       applyCorrection(columns, message);
+    }
+    if (mayHaveLogicalInterfaces(columns)) {
+      messages.forEach(message -> replaceUnlistedPorts(columns, message));
+    }
+  }
+
+  private static boolean mayHaveLogicalInterfaces(RecordColumns columns) {
+    int bits = 0;
+    for (int row = 0; row < columns.size; row++) {
+      bits |= columns.tcpSequence[row];
+    }
+    return bits != 0;
+  }
+
+  /** Reports the logical egress interface where the inventory lists a LAG as one link. */
+  private void replaceUnlistedPorts(RecordColumns columns, MessageRows message) {
+    for (int row = message.firstRow;
+        message.exporter != Topology.NONE && row < message.endRow;
+        row++) {
+      if ((columns.flags[row] & FlowRecord.HAS_TCP_SEQUENCE) == 0
+          && columns.tcpSequence[row] != 0
+          && topology.findEgressLink(message.exporter, columns.egressIfindex[row])
+              == Topology.NONE) {
+        columns.egressIfindex[row] = columns.tcpSequence[row];
+      }
     }
   }
 

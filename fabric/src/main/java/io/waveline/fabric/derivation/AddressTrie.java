@@ -45,15 +45,13 @@ final class AddressTrie {
   }
 
   AddressTrie(Topology topology) {
-    List<Host> hosts =
-        HostRange.listRanges(topology).stream()
-            .map(
-                range ->
-                    new Host(
-                        range.findFirstPrefix(),
-                        range.host(),
-                        topology.getAttachmentGroup(range.host())))
-            .toList();
+    List<Host> hosts = new ArrayList<>();
+    for (HostRange range : HostRange.listInRoutedOrder(topology)) {
+      Prefix route = range.toRoutedRange(topology).findFirstPrefix();
+      if (hosts.isEmpty() || !hosts.getLast().route().equals(route)) {
+        hosts.add(new Host(route, range.host(), topology.getAttachmentGroup(range.host())));
+      }
+    }
     int ipv4Count = (int) hosts.stream().filter(host -> host.route().address().isIpv4()).count();
     for (List<Host> family :
         List.of(hosts.subList(0, ipv4Count), hosts.subList(ipv4Count, hosts.size()))) {

@@ -16,7 +16,8 @@ import java.util.function.IntPredicate;
 /**
  * Partitions the hosts into classes that are numbered in address order, so that a prefix is a range
  * of classes and a routing table is a step function of the class. A class is either all hosts of
- * the same switches that are consecutive in address order (a rack), or one {@link HostRange}.
+ * the same switches that are consecutive in address order (a rack), or one {@link HostRange}. The
+ * address of a host behind a VTEP is the VTEP's.
  */
 public final class DestinationClasses {
   private final int firstHost;
@@ -49,8 +50,9 @@ public final class DestinationClasses {
     locations = new long[isIndexedByHost ? topology.getHostCount() + 1 : hostIndex.getBlockCount()];
     IntArrayList switchClasses = new IntArrayList();
     int group = Topology.NONE;
-    for (HostRange range : HostRange.listRanges(topology)) {
-      IpAddress address = range.first();
+    for (HostRange range : HostRange.listInRoutedOrder(topology)) {
+      HostRange routed = range.toRoutedRange(topology);
+      IpAddress address = routed.first();
       int attachedSwitch = topology.getAttachedSwitch(range.host());
       if (isPerHost
           || group != topology.getAttachmentGroup(range.host())
@@ -64,8 +66,8 @@ public final class DestinationClasses {
         }
         switchOffsets.add(switches.size());
       }
-      lastAddresses.set(size() - 1, range.last());
-      locations[getLocationIndex(address)] = (long) (size() - 1) << 32 | attachedSwitch;
+      lastAddresses.set(size() - 1, routed.last());
+      locations[getLocationIndex(range.first())] = (long) (size() - 1) << 32 | attachedSwitch;
     }
     classesBySwitch = new IndexGroups(topology.getSwitchCount(), switches.toIntArray());
     Arrays.setAll(

@@ -74,7 +74,9 @@ public final class RouteValidator {
 
   private boolean containsHost(Prefix prefix) {
     if (rangeByLastAddress.isEmpty()) {
-      HostRange.listRanges(topology).forEach(range -> rangeByLastAddress.put(range.last(), range));
+      HostRange.listRanges(topology).stream()
+          .map(range -> range.toRoutedRange(topology))
+          .forEach(range -> rangeByLastAddress.put(range.last(), range));
     }
     Map.Entry<IpAddress, HostRange> next = rangeByLastAddress.ceilingEntry(prefix.address());
     return next != null

@@ -110,6 +110,9 @@ public final class Frontiers {
     if (!edgeNodes.get(node)) {
       return false;
     }
+    if (node == sourceNodes[destinationClass]) {
+      return true;
+    }
     for (int device : getSwitches(node).keys()) {
       if (!classes.isAttached(destinationClass, device)) {
         return false;

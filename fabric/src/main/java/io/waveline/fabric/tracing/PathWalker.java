@@ -15,6 +15,7 @@ import io.waveline.fabric.forwarding.HashInput;
 import io.waveline.fabric.forwarding.HashKeys;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class PathWalker {
   private final BundleTable bundles;
   private final CableSelector cables;
   private final boolean hasCableChoices;
+  private final boolean hasPredictedSwitch;
   private final HashKeys keys;
 
   /** Absent until a flow meets an opaque switch. */
@@ -77,6 +79,9 @@ final class PathWalker {
     this.bundles = bundles;
     topology = view.getTopology();
     tables = view.getForwarding().tables();
+    hasPredictedSwitch =
+        hasCableChoices
+            && IntStream.range(0, tables.length).anyMatch(view.getPredictor()::hasModel);
     keys = new HashKeys(CAPACITY, view.getForwarding().hasCrc32Switch());
   }
 
@@ -527,6 +532,9 @@ final class PathWalker {
    * Returns the predicted cable if the bundle {@code hop} is one LAG, and otherwise {@code hop}.
    */
   private int predictMember(FlowBatch batch, PathColumns paths, int flow, int hopIndex, int hop) {
+    if (!hasPredictedSwitch) {
+      return hop;
+    }
     int[] links = bundles.getBundle(hop).directedLinks();
     int device = topology.getSourceDevice(links[0]);
     if (!view.getPredictor().hasModel(device)

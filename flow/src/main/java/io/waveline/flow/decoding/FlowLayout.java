@@ -74,6 +74,10 @@ record FlowLayout(
     record.ingressIfindex = readIfindex(ingress, physicalIngress, data, offset);
     record.egressIfindex = readIfindex(egress, physicalEgress, data, offset);
     record.flags |= direction.read(data, offset) == 1 ? FlowRecord.EGRESS : 0;
+    if ((record.flags & FlowRecord.HAS_TCP_SEQUENCE) == 0) {
+      int logicalEgress = physicalEgress.isPresent() ? (int) egress.read(data, offset) : 0;
+      record.tcpSequence = logicalEgress == record.egressIfindex ? 0 : logicalEgress;
+    }
   }
 
   /** The physical port identifies the cable, where the logical interface may be a LAG or a VLAN. */

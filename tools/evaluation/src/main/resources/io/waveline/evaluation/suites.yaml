@@ -184,6 +184,11 @@ suites:
       export: {interfaces: true, sampling_mode: {choice: [flow, packet]}, every_hop: {choice: [false, true]}, port_counters: {choice: [false, true]}, records_per_host_second: {log_uniform: [6, 20]}}
       events:
         - {type: drain, repeat: 40, every_s: 4.5, duration_s: {log_uniform: [20, 120]}, target: {tier: {choice: [host, rack, spine]}}}
+    redundant-sflow:
+      extends: sampled
+      fabric: {cabling: {rack_switches: {choice: [1, 2]}, host_bundle: {choice: [1, 2]}, rack_bundle: 2, core_bundle: {choice: [1, 2]}}}
+      export: {every_hop: true}
+      events: sampled_faults
     redundant-cloud:
       extends: cloud
       fabric:
