@@ -34,7 +34,8 @@ public record HostRange(IpAddress first, IpAddress last, int host) {
       if (!pending.isEmpty()) {
         HostRange outer = pending.pop();
         if (!outer.first.equals(inner.first)) {
-          ranges.add(new HostRange(outer.first, getPredecessor(inner.first), outer.host));
+          new HostRange(outer.first, getPredecessor(inner.first), outer.host)
+              .addAlignedParts(ranges);
         }
         if (!outer.last.equals(inner.last)) {
           pending.push(new HostRange(getSuccessor(inner.last), outer.last, outer.host));

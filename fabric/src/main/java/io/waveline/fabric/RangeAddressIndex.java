@@ -1,47 +1,66 @@
 package io.waveline.fabric;
 
 import io.waveline.common.IpAddress;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The index of an inventory in which a host has several addresses or a prefix. Block n is the nth
- * {@link HostRange}, and one further block stands for all other addresses.
+ * {@link HostRange}, and one further block stands for all other addresses. The ranges are disjoint
+ * prefixes, so a lookup probes a hash table once for each prefix length, in any order.
  */
 final class RangeAddressIndex implements AddressIndex {
-  private static final long IPV4_MASK = 0xffffffffL;
+  /** The two halves of a block's first address, and of its network mask. */
+  private static final int WORD_COUNT = 4;
 
-  /** The high and the low half of each range's first address. */
-  private final long[] firstHalves;
+  private static final int ADDRESS_BITS = 128;
 
-  private final long[] lastHalves;
+  /** A prefix length is common if at least one in this many ranges has it. */
+  private static final int COMMON_LENGTH_DIVISOR = 8;
+
+  private final long[] prefixWords;
   private final int[] hosts;
-
-  /** The first and the last address of each IPv4 range in the high and the low half. */
-  private final long[] ipv4Bounds;
-
   private final int ipv4Count;
-  private final int rangeCount;
+  private final int absentBlock;
+
+  /** Blocks by the hash of their first address, with linear probing. */
+  private final int[] slots;
+
+  private final int slotShift;
+
+  /** The prefix lengths in use, of 128 bits, with the most frequent first. */
+  private final int[] lengths;
+
+  private final int commonLengthCount;
 
   RangeAddressIndex(List<HostRange> ranges) {
-    rangeCount = ranges.size();
+    absentBlock = ranges.size();
     ipv4Count = (int) ranges.stream().filter(range -> range.first().isIpv4()).count();
-    firstHalves = new long[2 * rangeCount];
-    lastHalves = new long[2 * rangeCount];
-    hosts = new int[rangeCount + 1];
-    hosts[rangeCount] = Topology.NONE;
-    for (int block = 0; block < rangeCount; block++) {
-      HostRange range = ranges.get(block);
-      firstHalves[2 * block] = range.first().high();
-      firstHalves[2 * block + 1] = range.first().low();
-      lastHalves[2 * block] = range.last().high();
-      lastHalves[2 * block + 1] = range.last().low();
-      hosts[block] = range.host();
+    prefixWords = new long[WORD_COUNT * (absentBlock + 1)];
+    hosts = new int[absentBlock + 1];
+    hosts[absentBlock] = Topology.NONE;
+    slots = new int[8 * Integer.highestOneBit(absentBlock + 1)];
+    slotShift = Long.numberOfLeadingZeros(slots.length - 1);
+    Arrays.fill(slots, absentBlock);
+    int[] countsByLength = new int[ADDRESS_BITS + 1];
+    for (int block = 0; block < absentBlock; block++) {
+      countsByLength[addRange(block, ranges.get(block))]++;
     }
-    ipv4Bounds = new long[ipv4Count];
-    Arrays.setAll(
-        ipv4Bounds,
-        block -> firstHalves[2 * block + 1] << 32 | (lastHalves[2 * block + 1] & IPV4_MASK));
+    lengths =
+        IntStream.rangeClosed(0, ADDRESS_BITS)
+            .filter(length -> countsByLength[length] > 0)
+            .boxed()
+            .sorted(Comparator.comparingInt(length -> -countsByLength[length]))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    commonLengthCount =
+        (int)
+            Arrays.stream(lengths)
+                .filter(length -> countsByLength[length] >= ranges.size() / COMMON_LENGTH_DIVISOR)
+                .count();
   }
 
   @Override
@@ -56,87 +75,36 @@ final class RangeAddressIndex implements AddressIndex {
 
   @Override
   public int findBlock(long high, long low) {
-    boolean isIpv4 = IpAddress.isIpv4(high, low);
-    int firstBlock = isIpv4 ? 0 : ipv4Count;
-    int start = firstBlock;
-    int end = isIpv4 ? ipv4Count : rangeCount;
-    while (start < end) {
-      int middle = (start + end) >>> 1;
-      if (compareAddress(firstHalves, middle, high, low) <= 0) {
-        start = middle + 1;
-      } else {
-        end = middle;
-      }
-    }
-    return start > firstBlock && compareAddress(lastHalves, start - 1, high, low) >= 0
-        ? start - 1
-        : rangeCount;
-  }
-
-  /** Takes each step of the binary search for all rows, so that their cache misses overlap. */
-  @Override
-  public void findBlocks(long[] highs, long[] lows, int count, int[] blocks) {
-    int ipv6Count = 0;
-    for (int row = 0; row < count; row++) {
-      ipv6Count += IpAddress.isIpv4(highs[row], lows[row]) ? 0 : 1;
-    }
-    Arrays.fill(blocks, 0, count, rangeCount);
-    if (ipv6Count < count && ipv4Count > 0) {
-      findIpv4Blocks(highs, lows, count, blocks);
-    }
-    if (ipv6Count > 0 && ipv4Count < rangeCount) {
-      findIpv6Blocks(highs, lows, count, blocks);
-    }
-  }
-
-  private void findIpv4Blocks(long[] highs, long[] lows, int count, int[] blocks) {
-    Arrays.fill(blocks, 0, count, 0);
-    for (int length = ipv4Count; length > 1; length -= length >> 1) {
-      int half = length >> 1;
-      for (int row = 0; row < count; row++) {
-        long margin = (lows[row] & IPV4_MASK) - (ipv4Bounds[blocks[row] + half] >>> 32);
-        blocks[row] += half & ~(int) (margin >> 63);
-      }
-    }
-    for (int row = 0; row < count; row++) {
-      long address = lows[row] & IPV4_MASK;
-      long bounds = ipv4Bounds[blocks[row]];
-      if (address < bounds >>> 32
-          || address > (bounds & IPV4_MASK)
-          || !IpAddress.isIpv4(highs[row], lows[row])) {
-        blocks[row] = rangeCount;
-      }
-    }
-  }
-
-  /** Leaves the blocks of IPv4 addresses unchanged. */
-  private void findIpv6Blocks(long[] highs, long[] lows, int count, int[] blocks) {
-    for (int row = 0; row < count; row++) {
-      blocks[row] = IpAddress.isIpv4(highs[row], lows[row]) ? blocks[row] : ipv4Count;
-    }
-    for (int length = rangeCount - ipv4Count; length > 1; length -= length >> 1) {
-      int half = length >> 1;
-      for (int row = 0; row < count; row++) {
-        if (isIpv6Block(blocks[row])) {
-          int index = 2 * (blocks[row] + half);
-          int order =
-              2 * Long.compareUnsigned(highs[row], firstHalves[index])
-                  + Long.compareUnsigned(lows[row], firstHalves[index + 1]);
-          blocks[row] += half & ~(order >> 31);
+    for (int length : lengths) {
+      int slot = getFirstSlot(high & getHighMask(length), low & getLowMask(length));
+      for (; slots[slot] != absentBlock; slot = (slot + 1) & (slots.length - 1)) {
+        if (computeMismatch(slots[slot], high, low) == 0 && matchesFamily(slots[slot], high, low)) {
+          return slots[slot];
         }
       }
     }
-    for (int row = 0; row < count; row++) {
-      if (isIpv6Block(blocks[row])
-          && (compareAddress(firstHalves, blocks[row], highs[row], lows[row]) > 0
-              || compareAddress(lastHalves, blocks[row], highs[row], lows[row]) < 0)) {
-        blocks[row] = rangeCount;
-      }
-    }
+    return absentBlock;
   }
 
-  private boolean isIpv6Block(int block) {
-    return block >= ipv4Count && block < rangeCount;
+  /** Reads the first slot for each common length without a branch, so that cache misses overlap. */
+  @Override
+  public void findBlocks(long[] highs, long[] lows, int count, int[] blocks) {
+    Arrays.fill(blocks, 0, count, absentBlock);
+    for (int index = 0; index < commonLengthCount; index++) {
+      long highMask = getHighMask(lengths[index]);
+      long lowMask = getLowMask(lengths[index]);
+      for (int row = 0; row < count; row++) {
+        int block = slots[getFirstSlot(highs[row] & highMask, lows[row] & lowMask)];
+        long mismatch = computeMismatch(block, highs[row], lows[row]);
+        int mismatchMask = (int) ((mismatch | -mismatch) >> 63);
+        blocks[row] = Math.min(blocks[row], block | mismatchMask >>> 1);
+      }
+    }
+    for (int row = 0; row < count; row++) {
+      if (blocks[row] == absentBlock || !matchesFamily(blocks[row], highs[row], lows[row])) {
+        blocks[row] = findBlock(highs[row], lows[row]);
+      }
+    }
   }
 
   @Override
@@ -146,9 +114,44 @@ final class RangeAddressIndex implements AddressIndex {
     }
   }
 
-  private static int compareAddress(long[] halves, int block, long high, long low) {
-    return halves[2 * block] != high
-        ? Long.compareUnsigned(halves[2 * block], high)
-        : Long.compareUnsigned(halves[2 * block + 1], low);
+  /** Returns the prefix length of {@code range}. */
+  private int addRange(int block, HostRange range) {
+    IpAddress first = range.first();
+    int offset = WORD_COUNT * block;
+    prefixWords[offset] = first.high();
+    prefixWords[offset + 1] = first.low();
+    prefixWords[offset + 2] = ~(first.high() ^ range.last().high());
+    prefixWords[offset + 3] = ~(first.low() ^ range.last().low());
+    int slot = getFirstSlot(first.high(), first.low());
+    while (slots[slot] != absentBlock) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    slots[slot] = block;
+    hosts[block] = range.host();
+    return Long.bitCount(prefixWords[offset + 2]) + Long.bitCount(prefixWords[offset + 3]);
+  }
+
+  /** Returns 0 if the prefix of {@code block} contains the address. */
+  private long computeMismatch(int block, long high, long low) {
+    int offset = WORD_COUNT * block;
+    return ((high ^ prefixWords[offset]) & prefixWords[offset + 2])
+        | ((low ^ prefixWords[offset + 1]) & prefixWords[offset + 3]);
+  }
+
+  /** A short IPv6 prefix also covers the mapped form of IPv4 addresses. */
+  private boolean matchesFamily(int block, long high, long low) {
+    return (block < ipv4Count) == IpAddress.isIpv4(high, low);
+  }
+
+  private int getFirstSlot(long high, long low) {
+    return (int) ((HashCommon.mix(HashCommon.mix(high) + low) * 0xc2b2ae3d27d4eb4fL) >>> slotShift);
+  }
+
+  private static long getHighMask(int length) {
+    return length == 0 ? 0 : -1L << Math.max(0, Long.SIZE - length);
+  }
+
+  private static long getLowMask(int length) {
+    return getHighMask(Math.max(0, length - Long.SIZE));
   }
 }

@@ -10,6 +10,7 @@ import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.forwarding.SortedArrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -53,8 +54,8 @@ public final class Frontiers {
   /** By class: the node of the switches of its hosts, or NONE until it is needed. */
   private final int[] sourceNodes;
 
-  /** The frontiers whose switches all have hosts. */
-  private final BitSet edgeNodes = new BitSet();
+  /** By node: the lowest switch of a frontier whose switches all have hosts, and otherwise NONE. */
+  private final IntArrayList edgeSwitches = new IntArrayList();
 
   private final int firstMemberIndex;
   private final long latestFirstRouteMs;
@@ -107,7 +108,8 @@ public final class Frontiers {
    * Returns whether all switches of the frontier {@code node} deliver to {@code destinationClass}.
    */
   boolean hasArrived(int node, int destinationClass) {
-    if (!edgeNodes.get(node)) {
+    int lowestSwitch = edgeSwitches.getInt(node);
+    if (lowestSwitch == Topology.NONE || !classes.isAttached(destinationClass, lowestSwitch)) {
       return false;
     }
     if (node == sourceNodes[destinationClass]) {
@@ -245,8 +247,12 @@ public final class Frontiers {
       validFromTimesMs.add(Long.MAX_VALUE);
     }
     frontierByNode.put(node, frontier);
-    edgeNodes.set(
-        node, Arrays.stream(switches.keys()).allMatch(device -> topology.getTier(device) == 1));
+    while (edgeSwitches.size() <= node) {
+      edgeSwitches.add(Topology.NONE);
+    }
+    if (Arrays.stream(switches.keys()).allMatch(device -> topology.getTier(device) == 1)) {
+      edgeSwitches.set(node, switches.keys()[0]);
+    }
     return frontier;
   }
 
