@@ -1,16 +1,15 @@
 package io.waveline.detector;
 
-import io.waveline.flow.ExportProtocol;
-import io.waveline.flow.FlowMessageWriter;
-import io.waveline.flow.InterfaceCounters;
-import io.waveline.common.IpAddress;
-
 import static io.waveline.detector.TestFabric.HEALTHY;
 import static io.waveline.detector.TestFabric.HOSTS_PER_RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.IpAddress;
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.fabric.SamplingMode;
+import io.waveline.flow.ExportProtocol;
+import io.waveline.flow.FlowMessageWriter;
+import io.waveline.flow.InterfaceCounters;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -53,19 +52,33 @@ class MissingTrafficTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {true, false})
-void raisesNoAlarmForAMemberThatLacpHasDeactivated(boolean isActive) {
-IpAddress agent = TestFabric.getExporterAddress(2);
-int status = InterfaceCounters.UP | (isActive ? 0 : InterfaceCounters.INACTIVE_MEMBER);
-for (int sample = 0; sample < 2; sample++) {
-fabric.extraMessages.add(new FlowMessageWriter().start(ExportProtocol.SFLOW5, agent.high(), agent.low(), 0, 1, sample, fabric.getWindowStartMs())
-.addCounters(new InterfaceCounters(102, sample, 40_000_000_000L, status, 0, 0, 0, 0, 0, 0, 0, 0)).finish().toByteArray());
-fabric.runWindows(4, dropFlows(flow -> flow.crosses(UPLINK)));
-}
-assertThat(fabric.listAlarmChanges()).isEqualTo(isActive ? List.of(UPLINK + " raised") : List.of());
-}
+  @ValueSource(booleans = {true, false})
+  void raisesNoAlarmForAMemberThatLacpHasDeactivated(boolean isActive) {
+    IpAddress agent = TestFabric.getExporterAddress(2);
+    int status = InterfaceCounters.UP | (isActive ? 0 : InterfaceCounters.INACTIVE_MEMBER);
+    for (int sample = 0; sample < 2; sample++) {
+      fabric.extraMessages.add(
+          new FlowMessageWriter()
+              .start(
+                  ExportProtocol.SFLOW5,
+                  agent.high(),
+                  agent.low(),
+                  0,
+                  1,
+                  sample,
+                  fabric.getWindowStartMs())
+              .addCounters(
+                  new InterfaceCounters(
+                      102, sample, 40_000_000_000L, status, 0, 0, 0, 0, 0, 0, 0, 0))
+              .finish()
+              .toByteArray());
+      fabric.runWindows(4, dropFlows(flow -> flow.crosses(UPLINK)));
+    }
+    assertThat(fabric.listAlarmChanges())
+        .isEqualTo(isActive ? List.of(UPLINK + " raised") : List.of());
+  }
 
-@ParameterizedTest
+  @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void raisesAnotherAlarmIfABlackholeReturnsUnrepaired(boolean isRepaired) {
     Consumer<Flow> blackhole = dropFlows(flow -> flow.crosses(UPLINK));

@@ -58,10 +58,9 @@ final class SampleFilter {
       if (exporter != Topology.NONE
           && sflowMessages.getMessage(index, message).getRecordCount() > 0) {
         samplingSwitches.set(exporter);
-        addPackets(exporter, samplePackets);
       }
     }
-    for (int index = 0; !samplePackets.isEmpty() && index < windowMessages.size(); index++) {
+    for (int index = 0; !samplingSwitches.isEmpty() && index < windowMessages.size(); index++) {
       int exporter = windowMessages.getExporterSwitch(index);
       if (exporter != Topology.NONE
           && samplingSwitches.get(exporter)
@@ -69,10 +68,22 @@ final class SampleFilter {
         addPackets(exporter, recordPackets);
       }
     }
+    for (int index = 0; !recordPackets.isEmpty() && index < sflowMessages.size(); index++) {
+      int exporter = sflowMessages.getExporterSwitch(index);
+      if (exporter != Topology.NONE) {
+        sflowMessages.getMessage(index, message);
+        addPackets(exporter, samplePackets);
+      }
+    }
   }
 
   /** Returns whether a sample counts, and tallies it otherwise. */
   boolean acceptSample(int exporter, RecordColumns samples, int row) {
+    if (recordPackets.isEmpty()
+        && meteredSenders.isEmpty()
+        && layout.testPacketSampling(exporter) != 0) {
+      return true;
+    }
     int key = getKey(exporter, samples, row);
     boolean isRedundant;
     if (layout.testPacketSampling(exporter) == 0) {
