@@ -28,7 +28,7 @@ public record FabricSpec(
     double opaqueFraction,
     List<VendorHashSpec> vendorHashes) {
   public FabricSpec {
-    requireRange("regions", regions, 1, 8);
+    requireRange("regions", regions, 1, 16);
     requireRange("pods_per_region", podsPerRegion, 2, 256);
     requireRange("racks_per_pod", racksPerPod, 2, 256);
     requireRange("hosts_per_rack", hostsPerRack, 2, 126);
