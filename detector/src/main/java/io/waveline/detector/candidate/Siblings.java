@@ -328,7 +328,7 @@ public final class Siblings {
    */
   private SiblingExcess splitExcess(
       WindowEvidence evidence, int link, IntSet groupLinks, float[] shared, int firstBand) {
-    float[] own = countOwnExcess(link, shared);
+    float[] own = countOwnExcess(link, shared, firstBand);
     float[] others = new float[Cells.COUNT];
     float[] covered = new float[Cells.COUNT];
     double rate = getHighestRate(evidence, firstBand);
@@ -392,15 +392,18 @@ public final class Siblings {
   }
 
   /**
-   * Returns, by cell, the excess of {@code link} that no other cause explains. A link that is not
+   * Returns, by cell from {@code firstBand} on, the excess of {@code link} that no other cause explains. A link that is not
    * on the watchlist has no fit; it passed the candidate filter, which expects the fabric's rates.
    */
-  private float[] countOwnExcess(int link, float[] shared) {
+  private float[] countOwnExcess(int link, float[] shared, int firstBand) {
     float[] counts = new float[Cells.COUNT];
     WindowEvidence sibling = evidenceByLink.get(link);
     for (int cell = 0; cell < counts.length; cell++) {
       int channel = cell / BAND_COUNT;
       int band = cell % BAND_COUNT;
+      if (band < firstBand) {
+ continue;
+}
       double exposure = observation.counts().getExposure(link, channel, band);
       counts[cell] =
           (float)
