@@ -392,8 +392,9 @@ public final class Siblings {
   }
 
   /**
-   * Returns, by cell from {@code firstBand} on, the excess of {@code link} that no other cause explains. A link that is not
-   * on the watchlist has no fit; it passed the candidate filter, which expects the fabric's rates.
+   * Returns, by cell from {@code firstBand} on, the excess of {@code link} that no other cause
+   * explains. A link that is not on the watchlist has no fit; it passed the candidate filter, which
+   * expects the fabric's rates.
    */
   private float[] countOwnExcess(int link, float[] shared, int firstBand) {
     float[] counts = new float[Cells.COUNT];
@@ -402,8 +403,8 @@ public final class Siblings {
       int channel = cell / BAND_COUNT;
       int band = cell % BAND_COUNT;
       if (band < firstBand) {
- continue;
-}
+        continue;
+      }
       double exposure = observation.counts().getExposure(link, channel, band);
       counts[cell] =
           (float)
