@@ -20,9 +20,9 @@ clean_up() {
 }
 trap clean_up EXIT
 
-# usage: start_cluster DATASET BASE_PORT
+# usage: start_cluster DATASET BASE_PORT [NODES]
 start_cluster() {
-  "$waveline" cluster start --nodes 3 --dataset "$1" --directory cluster --base-port "$2" >/dev/null
+  "$waveline" cluster start --nodes "${3:-3}" --dataset "$1" --directory cluster --base-port "$2" >/dev/null
   mapfile -t node_pids < <(cat cluster/node-*/pid)
 }
 
