@@ -58,6 +58,8 @@ launch_waveline() {
       node | cluster | demo | bench | relay | replay)
         options+=(-XX:+UseG1GC -XX:MaxHeapFreeRatio=100 -XX:GCTimeRatio=4 -XX:MetaspaceSize=128m)
         options+=(-XX:InitialRAMPercentage=0.2 -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=1)
+        # Room for a surge, and fewer marking cycles: see journal/decisions/data-path.md.
+        if [[ $1 != relay && $1 != replay ]]; then options+=(-XX:MinHeapFreeRatio=70 -XX:MaxTenuringThreshold=1); fi
         if [[ $1 == node && ${WAVELINE_JAVA_OPTIONS:-} != *-Xm* ]]; then options+=(-XX:InitialHeapSize=512m); fi
         ;;
       # More collector threads would mostly spin, and what survives once lives for a window: see journal/decisions/efficiency.md.
