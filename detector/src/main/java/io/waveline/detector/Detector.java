@@ -290,7 +290,7 @@ public final class Detector {
 
   private FilteredCounts filterCounts(List<BinaryReader> summaries, LocalCoverage coverage) {
     Topology topology = context.topology();
-    LinkCounts counts = new LinkCounts(topology, summaries, countQuery.traceSample().stride());
+    LinkCounts counts = new LinkCounts(topology, summaries, countQuery.traceSample());
     model.adaptToWindow(
         counts, link -> isComplete || coverage.getPodCoverage(link) >= MIN_POD_COVERAGE);
     return new FilteredCounts(

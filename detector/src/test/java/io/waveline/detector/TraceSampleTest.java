@@ -26,6 +26,7 @@ import io.waveline.window.WindowContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +34,8 @@ class TraceSampleTest {
   /** A message then has about 1,600 records, more than a chunk. */
   private static final int FLOW_COUNT = 48_000;
 
-  private static final TraceSample SAMPLE = new TraceSample(8, 4e6f);
+  private static final TraceSample SAMPLE = new TraceSample(8, 1, 4e6f);
+  private static final TraceSample SURGE_SAMPLE = new TraceSample(16, 4, 4e7f);
 
   private final TestFabric fabric = new TestFabric();
   private final PeerModel peers = new PeerModel();
@@ -42,10 +44,7 @@ class TraceSampleTest {
   private final Topology topology = context.topology();
   private final List<TestFabric.Flow> flows =
       fabric.createFlows(FLOW_COUNT, flow -> flow.isStalled = flow.key.sourcePort() % 50 == 0);
-  private final List<List<byte[]>> messagesByRack =
-      IntStream.range(0, TestFabric.RACK_COUNT)
-          .mapToObj(rack -> fabric.exportFlows(rack, flows))
-          .toList();
+  private List<List<byte[]>> messagesByRack = exportFlows(flows);
 
   @Test
   void countsHostLinksAndOutliersExactly() {
@@ -111,6 +110,43 @@ class TraceSampleTest {
     assertThat(sumHostExposures(countLinks(SAMPLE, 4))).isCloseTo(expected, withinPercentage(5));
   }
 
+  @Test
+  void countsMildOutliersExactlyOnHostLinksAndWithoutBiasOnCoreLinks() {
+    // The usual durations vary too little for an eighth of them to be mild outliers.
+    Random random = new Random(1);
+    messagesByRack =
+        exportFlows(
+            fabric.createFlows(
+                FLOW_COUNT, flow -> flow.durationMs *= Math.exp(random.nextGaussian())));
+    countLinks(TraceSample.ALL_RECORDS, 1);
+    peers.learnWindow(histograms, 1);
+    LinkCounts expected = countLinks(TraceSample.ALL_RECORDS, 1);
+    LinkCounts counts = countLinks(SURGE_SAMPLE, 4);
+
+    double errorSum = 0;
+    double expectedSum = 0;
+    for (int link = 0; link < topology.getLinkCount(); link++) {
+      for (int channel = 0; channel < (topology.isHostLink(link) ? 2 : 4); channel++) {
+        assertThat(counts.getOutlierCount(link, channel, Severity.MEDIUM))
+            .isEqualTo(expected.getOutlierCount(link, channel, Severity.MEDIUM));
+        double count = expected.getOutlierCount(link, channel, Severity.MILD);
+        double error = counts.getOutlierCount(link, channel, Severity.MILD) - count;
+        double variance = topology.isHostLink(link) ? 0 : SURGE_SAMPLE.mildStride() * count;
+        assertThat(error).isCloseTo(0, within(4 * Math.sqrt(variance)));
+        errorSum += error;
+        expectedSum += topology.isHostLink(link) ? 0 : count;
+      }
+    }
+    assertThat(Math.abs(errorSum) / expectedSum).isPositive().isLessThan(0.08);
+    assertThat(counts).usingRecursiveComparison().isEqualTo(countLinks(SURGE_SAMPLE, 1));
+  }
+
+  private List<List<byte[]>> exportFlows(List<TestFabric.Flow> exported) {
+    return IntStream.range(0, TestFabric.RACK_COUNT)
+        .mapToObj(rack -> fabric.exportFlows(rack, exported))
+        .toList();
+  }
+
   private double sumHostExposures(LinkCounts counts) {
     return IntStream.range(0, 2 * topology.getHostCount())
         .mapToDouble(counts::estimateHostExposure)
@@ -126,6 +162,8 @@ class TraceSampleTest {
   void thinsOnlyLargeWindowsAndSparesLargeRecords() {
     assertThat(TraceSample.select(topology, 2_000_000, 1e5).stride()).isEqualTo(1);
     TraceSample sample = TraceSample.select(topology, 1_000_000_000, 1e5);
+    assertThat(TraceSample.select(topology, 20_000_000, 1e5).mildStride()).isEqualTo(1);
+    assertThat(sample.mildStride()).isEqualTo(4);
     assertThat(sample.computeWeight(0)).isEqualTo(16);
     assertThat(sample.computeWeight(1e5f)).isEqualTo(16);
     assertThat(sample.computeWeight(1e7f)).isEqualTo(1);
@@ -164,6 +202,6 @@ class TraceSampleTest {
     Round.readFrom(summaries);
     CountSummary.readStatistics(summaries);
     histograms = CountSummary.readHistograms(summaries);
-    return new LinkCounts(topology, summaries, sample.stride());
+    return new LinkCounts(topology, summaries, sample);
   }
 }

@@ -79,6 +79,7 @@ public final class NullModel {
   private final double[] tolerances = new double[2 * BAND_COUNT];
 
   private int traceStride = 1;
+  private int mildStride = 1;
   private final Int2ObjectOpenHashMap<double[]> tolerancesByLink = new Int2ObjectOpenHashMap<>();
   private double arrivalFactor = 1;
   private double loadFactor = 1;
@@ -232,9 +233,10 @@ public final class NullModel {
     return pooled.getDispersion(isHostLink, band) + getSamplingDispersion(isHostLink, band);
   }
 
-  /** Returns the variance that an estimated exposure adds to a count, over the count's mean. */
+  /** Returns the variance that the trace sample adds to a count, over the count's mean. */
   private float getSamplingDispersion(boolean isHostLink, int band) {
-    return isHostLink ? 0 : (traceStride - 1) * (float) bandRates[band];
+    int outlierStride = band == Severity.MILD ? mildStride : 1;
+    return isHostLink ? 0 : (outlierStride - 1) + (traceStride - 1) * (float) bandRates[band];
   }
 
   /** Returns this window's arrivals on all host links over their baseline. */
@@ -277,6 +279,7 @@ public final class NullModel {
    */
   public void adaptToWindow(LinkCounts counts, IntPredicate isCovered) {
     traceStride = counts.getTraceStride();
+    mildStride = counts.getMildStride();
     int step = 1 + hostCount / 20_000;
     for (int band = 0; band < BAND_COUNT; band++) {
       for (int pass = 0; pass < WINSORIZING_PASSES; pass++) {

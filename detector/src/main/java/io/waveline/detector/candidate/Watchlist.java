@@ -250,6 +250,7 @@ public final class Watchlist implements WatchedLinks {
     }
     NullModel model = observation.model();
     double surgeFactor = model.isTrafficShifted() ? Math.max(1, model.getArrivalFactor()) : 1;
+    int mildStride = observation.counts().getMildStride();
     int[] hashLimits = new int[maxCounts.length];
     for (int index = 0; index < maxCounts.length; index++) {
       int link = links[index / BAND_COUNT];
@@ -261,7 +262,9 @@ public final class Watchlist implements WatchedLinks {
                 : Math.clamp(maxCounts[index] / surgeFactor, THINNED_CELL_FLOW_COUNT, cellLimit);
       }
       hashLimits[index] =
-          (int) (OutlierFlow.HASH_RANGE * (limit / Math.max(limit, maxCounts[index])));
+          Math.min(
+              OutlierFlow.HASH_RANGE / (index % BAND_COUNT == Severity.MILD ? mildStride : 1),
+              (int) (OutlierFlow.HASH_RANGE * (limit / Math.max(limit, maxCounts[index]))));
     }
     return hashLimits;
   }

@@ -33,13 +33,15 @@ public final class LinkCounts {
   private CounterMap deferredCounts = new CounterMap();
 
   private final int traceStride;
+  private final int mildStride;
 
   /** {@link LinkRows#UNTRACED_AMBIGUOUS}, by directed host link. */
   private final float[] untracedAmbiguousCounts;
 
   /** Adds the rows that follow {@link CountSummary#readHistograms} in each of {@code readers}. */
-  public LinkCounts(Topology topology, List<BinaryReader> readers, int traceStride) {
-    this.traceStride = traceStride;
+  public LinkCounts(Topology topology, List<BinaryReader> readers, TraceSample sample) {
+    traceStride = sample.stride();
+    mildStride = sample.mildStride();
     rowCount = Math.ceilDiv(topology.getDirectedLinkCount(), BLOCK_ROWS) * BLOCK_ROWS;
     table = new float[rowCount * LinkRows.COLUMN_COUNT];
     RowBlocks blocks = new RowBlocks(readers);
@@ -72,6 +74,11 @@ public final class LinkCounts {
    */
   public int getTraceStride() {
     return traceStride;
+  }
+
+  /** See {@link TraceSample#mildStride}. */
+  public int getMildStride() {
+    return mildStride;
   }
 
   /** Returns the number of records that could have been outliers of {@code band}. */

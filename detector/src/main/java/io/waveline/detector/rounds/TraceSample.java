@@ -5,20 +5,29 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
 
 /**
- * Which of the records that are not outliers are traced. Such a record is traced with probability 1
- * / weight and then counts weight times on its core links, so their counts and loads are unbiased
- * (Horvitz and Thompson). The weight falls as the record's load rises, which is threshold sampling
- * and keeps the error of a link's load near the one that the exporters' sampling already gives it.
+ * Which of the normal records and mild outliers are traced. Such a record is traced with
+ * probability 1 / weight and then counts weight times on its core links, so their counts and loads
+ * are unbiased (Horvitz and Thompson). The weight falls as the record's load rises, which is
+ * threshold sampling and keeps the error of a link's load near the one that the exporters' sampling
+ * already gives it.
  *
  * @param stride the highest weight; 1 traces every record
+ * @param mildStride the highest weight of a mild outlier, which is above 1 only in a surge. Those
+ *     with a flow hash below the hash range over this are all traced, for the evidence round
  * @param thresholdBytes no weight above 1 raises a record's load beyond this
  */
-public record TraceSample(int stride, float thresholdBytes) {
-  public static final TraceSample ALL_RECORDS = new TraceSample(1, 0);
+public record TraceSample(int stride, int mildStride, float thresholdBytes) {
+  public static final TraceSample ALL_RECORDS = new TraceSample(1, 1, 0);
 
-  /** Beyond this stride, outliers are nearly all of the traced records. */
+  /** A higher stride costs alarms (journal/decisions/surge-sampling.md). */
   private static final int MAX_STRIDE = 16;
 
+  private static final int MAX_MILD_STRIDE = 4;
+
+  /** The stride that the records would allow for each step of the mild stride. */
+  private static final int STRIDE_PER_MILD_STRIDE = 12;
+
+  private static final int STRIDE_BITS = 5;
   private static final int MIN_REFERENCE_STRIDE = 8;
 
   /** The sample leaves a core link this many records on average. */
@@ -32,12 +41,15 @@ public record TraceSample(int stride, float thresholdBytes) {
 
   public static TraceSample select(Topology topology, long recordCount, double meanLoadBytes) {
     long coreLinkCount = (long) topology.getLinkCount() - topology.getHostLinkCount();
-    int stride =
-        Math.clamp(
-            recordCount / Math.max(MIN_RECORD_COUNT, MIN_RECORDS_PER_CORE_LINK * coreLinkCount),
-            1,
-            MAX_STRIDE);
-    return new TraceSample(stride, (float) (THRESHOLD_FACTOR * stride * meanLoadBytes));
+    long allowedStride =
+        recordCount / Math.max(MIN_RECORD_COUNT, MIN_RECORDS_PER_CORE_LINK * coreLinkCount);
+    int stride = Math.clamp(allowedStride, 1, MAX_STRIDE);
+    // The comparison of a bundle's cables needs all of their outliers.
+    int mildStride =
+        topology.hasCableChoices()
+            ? 1
+            : Math.clamp(allowedStride / STRIDE_PER_MILD_STRIDE, 1, MAX_MILD_STRIDE);
+    return new TraceSample(stride, mildStride, (float) (THRESHOLD_FACTOR * stride * meanLoadBytes));
   }
 
   /** One in this many records is retained with its paths whether it is slow or not. */
@@ -50,10 +62,12 @@ public record TraceSample(int stride, float thresholdBytes) {
   }
 
   void writeTo(BinaryWriter writer) {
-    writer.writeByte(stride).writeFloat(thresholdBytes);
+    writer.writeByte((mildStride - 1) << STRIDE_BITS | stride).writeFloat(thresholdBytes);
   }
 
   static TraceSample readFrom(BinaryReader reader) {
-    return new TraceSample(reader.readByte(), reader.readFloat());
+    int strides = reader.readByte();
+    return new TraceSample(
+        strides & ((1 << STRIDE_BITS) - 1), 1 + (strides >> STRIDE_BITS), reader.readFloat());
   }
 }

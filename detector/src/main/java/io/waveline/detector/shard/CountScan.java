@@ -314,8 +314,8 @@ public final class CountScan {
   private void removeEvidence(int row) {
     tally.redundantCount++;
     evidenceCounts[row] = 0;
-    // An outlier is traced, and discarded after its egress link has been kept.
-    if (scorer.levels[row] == 0) {
+    // A traced outlier is discarded after its egress link has been kept.
+    if (scorer.levels[row] == 0 || !traced.isTraced(row)) {
       scorer.discardScore(row);
     }
   }

@@ -123,7 +123,7 @@ final class ExcludedFlows {
   /** A traced flow stands for others on such paths, which stay scored. */
   private void countUntracedRecords(int flow, HopCounters counters) {
     int row = traced.rows[flow];
-    int count = (traced.weights[flow] - 1) * scorer.scoredCounts[row];
+    int count = Math.max(0, traced.weights[flow] - 1) * scorer.scoredCounts[row];
     counters.addUntracedAmbiguous(traced.senderHops[row], count);
     counters.addUntracedAmbiguous(traced.receiverHops[row], count);
     untracedCount += count;

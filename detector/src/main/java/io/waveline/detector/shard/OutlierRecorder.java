@@ -21,6 +21,7 @@ final class OutlierRecorder {
 
   private final long windowStartMs;
   private final int switchCount;
+  private final int firstCoreHop;
   private final MaskedFlows masked;
   private final RecordColumns columns;
   private final RecordTraits traits;
@@ -44,6 +45,7 @@ final class OutlierRecorder {
     this.traced = traced;
     this.store = store;
     windowStartMs = context.startMs();
+    firstCoreHop = 2 * context.topology().getHostLinkCount();
     switchCount = context.topology().getSwitchCount();
   }
 
@@ -59,6 +61,17 @@ final class OutlierRecorder {
     countOutliers(outlierCount, page, counters, recordIncrements);
     page.entryEnd += outlierCount * OutlierStore.ENTRY_LENGTH;
     page.hopEnd = hopEnd;
+
+    for (int position = 0; position < traced.untracedOutlierCount; position++) {
+      countUnmaskedOutlier(traced.untracedOutlierRows[position], recordIncrements);
+    }
+  }
+
+  /** Level 0 adds to no link, and its count is never read. */
+  private void countUnmaskedOutlier(int row, HopIncrements increments) {
+    int level = scorer.levels[row];
+    store.unmaskedCounts[level]++;
+    increments.countWords[row] += HopIncrements.getOutlierWord(level);
   }
 
   private int selectOutliers(int flowCount) {
@@ -142,21 +155,24 @@ final class OutlierRecorder {
         OutlierStore.setMasked(entries, offset);
 
         if (level > 0) {
-          countMaskedHops(page.hops, firstHop, endHop, level, counters);
+          countMaskedHops(page.hops, firstHop, endHop, level, traced.weights[flow], counters);
         }
-      } else if (level > 0) {
-        store.unmaskedCounts[level]++;
-        increments.countWords[row] += HopIncrements.getOutlierWord(level);
+      } else {
+        countUnmaskedOutlier(row, increments);
       }
       firstHop = endHop;
     }
   }
 
   private void countMaskedHops(
-      int[] hops, int firstHop, int endHop, int level, HopCounters counters) {
+      int[] hops, int firstHop, int endHop, int level, int weight, HopCounters counters) {
     for (int index = firstHop; index < endHop; index++) {
       if (masked.isMaskedHop(hops[index] >> 1)) {
-        counters.addCounts(hops[index] >> 1, hops[index] & 1, HopIncrements.getOutlierWord(level));
+        int hop = hops[index] >> 1;
+        counters.addCounts(
+            hop,
+            hops[index] & 1,
+            (hop < firstCoreHop ? 1 : weight) * HopIncrements.getOutlierWord(level));
       }
     }
   }

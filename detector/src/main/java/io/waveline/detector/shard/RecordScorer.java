@@ -51,6 +51,11 @@ final class RecordScorer {
   /** What the hosts' offsets and the dither add to each record's log throughput. */
   final int[] corrections = new int[CAPACITY];
 
+  /** The rows below the first threshold of their size class. */
+  final int[] slowRows = new int[CAPACITY];
+
+  int slowCount;
+
   private final RecordColumns columns;
   private final RecordTraits traits;
   private final GroupTable groups;
@@ -72,7 +77,7 @@ final class RecordScorer {
   private final int[] values = new int[CAPACITY];
 
   // By position in a list of rows.
-  private final int[] slowRows = new int[CAPACITY];
+
   private final int[] longRows = new int[CAPACITY];
   private final int[] longValues = new int[CAPACITY];
 
@@ -99,7 +104,7 @@ final class RecordScorer {
     groups.findGroups(keys, sizeClasses, rowCount, sizeGroups);
     groups.readThresholds(sizeGroups, rowCount, thresholds);
     rankThroughputs(rowCount);
-    int slowCount = selectSlowRecords(rowCount);
+    slowCount = selectSlowRecords(rowCount);
     groups.incrementCounters(sizeCounters, rowCount);
     groups.findLevels(sizeGroups, values, corrections, slowRows, slowCount, levels);
     rankLongRecords(longCount);

@@ -5,9 +5,11 @@ import static io.waveline.detector.shard.Predicates.testZero;
 import static io.waveline.fabric.tracing.FlowBatch.CAPACITY;
 
 import io.waveline.detector.rounds.CountQuery;
+import io.waveline.detector.rounds.OutlierFlow;
 import io.waveline.detector.rounds.TraceSample;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.detector.scoring.HostProfile;
+import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.tracing.FlowBatch;
 import io.waveline.fabric.tracing.PathColumns;
@@ -60,11 +62,17 @@ final class TracedRecords {
   /** Valid for a traced record. */
   private final int[] flows = new int[CAPACITY];
 
+  /** The mild outliers that are not traced. They count only on their host links. */
+  final int[] untracedOutlierRows = new int[CAPACITY];
+
+  int untracedOutlierCount;
+
   private final WindowContext context;
   private final Topology topology;
   private final long uncertaintyMs;
   private final FabricLayout layout;
   private final TraceSample sample;
+
   private final RecordColumns columns;
   private final int[] exporters;
   private final long[] exportTimesMs;
@@ -104,6 +112,9 @@ final class TracedRecords {
 
     computeWeights(columns.size);
     drawSample(columns.size);
+    if (sample.mildStride() > 1) {
+      drawMildOutliers();
+    }
     int flowCount = selectRecords(columns.size);
     batch.setFlows(
         columns.sourceHigh,
@@ -209,6 +220,33 @@ final class TracedRecords {
     int isSampled = testReference(row) | profiles >> HostProfile.NEAR_MASK_SHIFT;
     return (isSampled & scorer.scoredCounts[row])
         | (traits.loadBytes[row] > sample.thresholdBytes() ? 1 : 0);
+  }
+
+  boolean isTraced(int row) {
+    return tracedCounts[row] != 0;
+  }
+
+  /** Thins the mild outliers. One that only the reference sample has is traced with weight 0. */
+  private void drawMildOutliers() {
+    int count = 0;
+    for (int position = 0; position < scorer.slowCount; position++) {
+      int row = scorer.slowRows[position];
+      int level = scorer.levels[row];
+      long profiles = scorer.senderProfiles[row] | scorer.receiverProfiles[row];
+      if (level == 0
+          || Severity.getBand(level) != Severity.MILD
+          || (profiles & 1 << HostProfile.NEAR_MASK_SHIFT) != 0
+          || needsPathForExporter(row)) {
+        continue;
+      }
+      int weight = Math.min(sample.mildStride(), sample.computeWeight(traits.loadBytes[row]));
+      int isDrawn = testLess((long) weight * traits.getFlowHash(row), OutlierFlow.HASH_RANGE);
+      rowWeights[row] = weight * isDrawn;
+      tracedCounts[row] = isDrawn | testReference(row);
+      untracedOutlierRows[count] = row;
+      count += 1 - tracedCounts[row];
+    }
+    untracedOutlierCount = count;
   }
 
   private int testDraw(int row, int stride) {
