@@ -14,6 +14,7 @@ import io.waveline.detector.conclusion.LocatedConclusion;
 import io.waveline.detector.conclusion.Measurement;
 import io.waveline.detector.localization.CableComparison;
 import io.waveline.detector.measurement.PortLoad;
+import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.policy.FaultEvidence;
 import io.waveline.detector.policy.FaultEvidence.PortState;
@@ -25,6 +26,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Describes a link whose fault has won for the alarm policy. */
 record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
@@ -83,7 +85,17 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
                     record.hasFlag(OutlierFlow.PACKET_SAMPLED) ? 1 : record.samplingInterval())
             .max()
             .orElse(Integer.MAX_VALUE),
-        findPortState(assessment.candidate(), conclusion));
+        findPortState(assessment.candidate(), conclusion),
+        IntStream.of(2 * link, 2 * link + 1)
+            .anyMatch(
+                directedLink ->
+                    observation.getUtilization(directedLink)
+                        >= observation.capacities().getUsualUtilization(directedLink)
+                            + SwitchEvidence.BUSY_RISE),
+        IntStream.range(0, 2)
+            .anyMatch(
+                direction ->
+                    assessment.candidate().getEpisode().getLoad(direction).hasArrivalSurge()));
   }
 
   private PortState findPortState(Candidate candidate, Conclusion conclusion) {

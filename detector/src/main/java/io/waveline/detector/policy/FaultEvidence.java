@@ -60,13 +60,17 @@ public record FaultEvidence(
    * @param isKnown false if nearby records are missing, or a sampling interval or speed is in doubt
    * @param mayBeUnexported whether the records can lack a load, and a queue fits the slow flows
    * @param flowSamplingInterval N if one flow in N is exported, and 1 if no large flow is missed
+   * @param hasRisen whether a direction exports a quarter of its speed more than usual
+   * @param hasFlowSurge whether a direction has had far more new flows than usual in the episode
    */
   public record Load(
       double speedGbps,
       boolean isKnown,
       boolean mayBeUnexported,
       int flowSamplingInterval,
-      PortState portState) {}
+      PortState portState,
+      boolean hasRisen,
+      boolean hasFlowSurge) {}
 
   /**
    * What the durations of the sampled flows show. Evidence is a log-likelihood ratio in nats.

@@ -74,6 +74,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   private static final double LONG_DELAY_MS = 20;
 
   private static final double MAX_FACTOR_EVIDENCE_SHARE = 0.8;
+  private static final double MIN_DISTINCT_EVIDENCE_PER_FLOW = 0.5;
 
   private static final int CONFIRMED_WIN_COUNT = 2;
 
@@ -226,6 +227,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
               isHostActive() || evidence.load().portState() == PortState.DOWN);
       case HOST_LOSS ->
           checkBulkFlows()
+              .or(this::checkBursts)
               .or(this::checkUndelayedFlows)
               .or(this::checkConnectionWait)
               .or(this::checkBreadth)
@@ -307,12 +309,14 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
         .or(
             () ->
                 Doubt.RECENT_LOAD.keepUnless(
-                    wouldBeExported || state.winCount() >= selectQueueWinCount()));
+                    (wouldBeExported && !load.hasRisen())
+                        || state.winCount() >= selectQueueWinCount()));
   }
 
   /** Returns the wins after which a delay that no other link has had is taken to be no queue. */
   private int selectQueueWinCount() {
     if (!evidence.isHostLink()
+        && !evidence.load().hasRisen()
         && flows.impairment().delayMs() > LONG_DELAY_MS
         && flows.queues().weight() > 0
         && flows.queues().similarWeight() == 0) {
@@ -341,7 +345,12 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   private Optional<Doubt> checkMildImpairment() {
     boolean isLoadExact = evidence.load().isKnown() && evidence.load().flowSamplingInterval() == 1;
-    return (hasHeavyLoss() || isLoadExact) ? Optional.empty() : checkStability();
+    // Slightly slower hosts show on all their uplinks, but first on one of them.
+    boolean isDistinct =
+        flows.impairment().evidence() >= MIN_DISTINCT_EVIDENCE_PER_FLOW * flows.flowCount();
+    return (hasHeavyLoss() || isLoadExact)
+        ? Optional.empty()
+        : checkRepeatedWins(isDistinct ? 1 : REPEATED_WIN_COUNT);
   }
 
   /**
@@ -351,6 +360,14 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   private Optional<Doubt> checkHostFactor() {
     return Doubt.HOST_FACTOR.keepUnless(
         flows.hostFactor().evidence() <= MAX_FACTOR_EVIDENCE_SHARE * flows.impairment().evidence());
+  }
+
+  /**
+   * A fault adds no flows. Many short ones that start together overflow a queue at a low mean load.
+   */
+  private Optional<Doubt> checkBursts() {
+    return Doubt.BURSTS.keepUnless(
+        !evidence.load().hasFlowSurge() || evidence.load().portState() == PortState.SPARE_CAPACITY);
   }
 
   private Optional<Doubt> checkConnectionWait() {

@@ -29,6 +29,8 @@ class SignaturePolicyTest {
   private boolean mayBeUnexported;
   private int samplingInterval = 100;
   private PortState portState = PortState.UNKNOWN;
+  private boolean hasRisenLoad;
+  private boolean hasFlowSurge;
   private double affectedShare = 1;
   private double delayMs = 2;
   private double heavyLossEvidence;
@@ -212,6 +214,23 @@ class SignaturePolicyTest {
     assertThat(findAlarmWindow()).hasValue(23);
   }
 
+  @Test
+  void waitsForFurtherSlicesOnceTheExportedLoadHasRisen() {
+    samplingInterval = 1;
+    assertThat(findAlarmWindow()).hasValue(1);
+    hasRisenLoad = true;
+    assertThat(findAlarmWindow()).hasValue(5);
+  }
+
+  @Test
+  void raisesNoAlarmForHostLossInASurgeOfFlowsUnlessThePortDiscardsNothing() {
+    setHostLoss();
+    hasFlowSurge = true;
+    assertThat(findAlarmWindow()).isEmpty();
+    portState = PortState.SPARE_CAPACITY;
+    assertThat(findAlarmWindow()).hasValue(4);
+  }
+
   private void setHostLoss() {
     isHostLink = true;
     symptom = Symptom.LOSS;
@@ -247,7 +266,14 @@ class SignaturePolicyTest {
         source,
         measuredLossRate,
         symptom,
-        new FaultEvidence.Load(100, isLoadKnown, mayBeUnexported, samplingInterval, portState),
+        new FaultEvidence.Load(
+            100,
+            isLoadKnown,
+            mayBeUnexported,
+            samplingInterval,
+            portState,
+            hasRisenLoad,
+            hasFlowSurge),
         new FaultEvidence.Flows(
             500,
             /* isPacketSampled= */ false,

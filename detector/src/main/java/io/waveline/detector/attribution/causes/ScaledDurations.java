@@ -9,7 +9,9 @@ import io.waveline.detector.attribution.model.Mechanism;
 import io.waveline.detector.attribution.model.Parameter;
 import io.waveline.detector.attribution.model.Scope;
 import io.waveline.detector.attribution.sample.LinkFlow;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.DoubleStream;
 
 /**
  * Finds a host's factor behind the impairment of a path. Most healthy flows consist of round trips
@@ -54,11 +56,16 @@ final class ScaledDurations {
               .withOptional(Parameter.NARROW_FACTOR)
               .withOptional(Parameter.SWITCHES_PER_SECOND));
 
-  private static final Mechanism ANY_FACTOR =
-      LinkFault.addModelError(
-          Mechanism.create(Scope.BOTH_DIRECTIONS)
-              .withRequired(FACTOR)
-              .withOptional(Parameter.NARROW_FACTOR));
+  /** Rounded durations give the likelihood several optima, so each range is searched by itself. */
+  private static final List<Mechanism> FACTOR_RANGES =
+      DoubleStream.iterate(1, factor -> factor < 1000, factor -> 4 * factor)
+          .mapToObj(
+              factor ->
+                  LinkFault.addModelError(
+                      Mechanism.create(Scope.BOTH_DIRECTIONS)
+                          .withRange(FACTOR, factor, 4 * factor)
+                          .withOptional(Parameter.NARROW_FACTOR)))
+          .toList();
 
   private ScaledDurations() {}
 
@@ -82,7 +89,7 @@ final class ScaledDurations {
 
   /** Returns the evidence for one factor on all of {@code flows}, against a healthy link. */
   static double computeFactorEvidence(FlowSelection flows) {
-    return flows.fitMechanism(ANY_FACTOR).computeLogPosterior();
+    return flows.fitMechanisms(FACTOR_RANGES).computeLogPosterior();
   }
 
   private static boolean hasSlowTail(LinkFault fault) {

@@ -92,10 +92,6 @@ public final class HealthyDuration {
             >= Math.max(MIN_IDLE_MS, MIN_IDLE_MS_PER_PACKET * flow.dataPackets());
   }
 
-  public float findMedianMs() {
-    return findDurationMs(0.5f);
-  }
-
   /** Returns the duration from which a flow is a mild outlier. */
   public float findMildOutlierMs() {
     return findDurationMs((float) Severity.getTailProbability(1));

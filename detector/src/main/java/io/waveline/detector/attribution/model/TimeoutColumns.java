@@ -19,9 +19,6 @@ final class TimeoutColumns {
   /** From this mean on, a Poisson count varies no more than {@link Spread#NARROW}. */
   private static final int MIN_NARROW_COUNT = 25;
 
-  /** More than the relative difference between {@link Math#exp} and {@link StrictMath#exp}. */
-  private static final double MAX_EXP_ERROR = 1e-15;
-
   private static final UnaryOperator<Impairment> SERIES_PROJECTION =
       Impairment.createProjection(TIMEOUT_MS, Parameter.TIMEOUT_RATE, Parameter.MS_PER_MEGABYTE);
 
@@ -200,12 +197,7 @@ final class TimeoutColumns {
     }
   }
 
-  /** Returns {@code (float) StrictMath.exp(value)}, in a quarter of the time. */
   private static float computeExp(float value) {
-    double estimate = Math.exp(value);
-    float lowerBound = (float) (estimate * (1 - MAX_EXP_ERROR));
-    return lowerBound == (float) (estimate * (1 + MAX_EXP_ERROR))
-        ? lowerBound
-        : (float) StrictMath.exp(value);
+    return (float) StrictMath.exp(value);
   }
 }
