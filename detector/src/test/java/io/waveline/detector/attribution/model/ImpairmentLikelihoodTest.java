@@ -47,7 +47,7 @@ class ImpairmentLikelihoodTest {
 
     for (int index = 0; index < 5 * IMPAIRMENT_COUNT; index++) {
       Impairment other = drawImpairment();
-      Parameter changed = Parameter.values()[random.nextInt(Parameter.values().length)];
+      Parameter changed = drawElement(Parameter.values());
       impairment =
           index % 7 == 0
               ? impairment.withScope(other.scope())
@@ -128,9 +128,12 @@ class ImpairmentLikelihoodTest {
     return model.getLikelihood(FlowSelection.selectAll(model));
   }
 
+  private <T> T drawElement(T[] values) {
+    return values[random.nextInt(values.length)];
+  }
+
   private Impairment drawImpairment() {
-    Impairment impairment =
-        Impairment.NONE.withScope(Scope.values()[random.nextInt(Scope.values().length)]);
+    Impairment impairment = Impairment.NONE.withScope(drawElement(Scope.values()));
     for (Parameter parameter : Parameter.values()) {
       int valueCount = parameter.findIndexes(0, Double.MAX_VALUE).length;
       if (parameter == Parameter.TIMEOUT_MS || random.nextInt(5) < 2) {
@@ -149,8 +152,8 @@ class ImpairmentLikelihoodTest {
 
   private LinkFlow drawFlow(int index) {
     float octets = drawLogUniform(100, 1e8);
-    int traits =
-        random.nextInt(2 * LinkFlow.PACKET_SAMPLED) & random.nextInt(2 * LinkFlow.PACKET_SAMPLED);
+    int traitMask = random.nextInt(2 * LinkFlow.PACKET_SAMPLED);
+    int traits = traitMask & random.nextInt(2 * LinkFlow.PACKET_SAMPLED);
     long pathClass = HostProfile.computePathClass(random.nextInt(4), 0, 0);
     return new LinkFlow(
         100L * index + random.nextInt(100),
