@@ -363,11 +363,14 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   }
 
   /**
-   * A fault adds no flows. Many short ones that start together overflow a queue at a low mean load.
+   * Many short flows that start together overflow a queue at a low mean load, and are themselves
+   * the slow ones. Loss adds records too, when it splits persistent connections.
    */
   private Optional<Doubt> checkBursts() {
+    boolean isSurgeSlow =
+        evidence.load().hasFlowSurge() && sumFromIndex(flows.breadth().serviceShares(), 1) < 0.5;
     return Doubt.BURSTS.keepUnless(
-        !evidence.load().hasFlowSurge() || evidence.load().portState() == PortState.SPARE_CAPACITY);
+        !isSurgeSlow || evidence.load().portState() == PortState.SPARE_CAPACITY);
   }
 
   private Optional<Doubt> checkConnectionWait() {

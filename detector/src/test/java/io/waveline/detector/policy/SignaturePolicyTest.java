@@ -226,6 +226,9 @@ class SignaturePolicyTest {
   void raisesNoAlarmForHostLossInASurgeOfFlowsUnlessThePortDiscardsNothing() {
     setHostLoss();
     hasFlowSurge = true;
+    assertThat(findAlarmWindow()).hasValue(4);
+    serviceEvidences = List.of(900.0);
+    directionEvidence = 300;
     assertThat(findAlarmWindow()).isEmpty();
     portState = PortState.SPARE_CAPACITY;
     assertThat(findAlarmWindow()).hasValue(4);
