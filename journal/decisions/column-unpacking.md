@@ -30,7 +30,7 @@ but the record loop would still have to reach its floor.
 
 ## Each change
 
-All kept the digests, on the full fabric and on a fabric with bundles. The first five were also compared on IPFIX, NetFlow v5 and sFlow datasets.
+All kept the digests, on the full fabric and on a fabric with bundles. The first four were also compared on IPFIX, NetFlow v5 and sFlow datasets.
 
 | Change | Before, ns | After, ns |
 | --- | --- | --- |
