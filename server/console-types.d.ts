@@ -191,6 +191,7 @@ interface LinkStatus {
   link: LinkWithHealth;
   open_advisories: AdvisoryEvent[];
   drain_reason: string;
+  detectable_loss?: number;
   open_alarm?: AlarmEvent;
   routed?: boolean;
   safe_to_drain?: boolean;

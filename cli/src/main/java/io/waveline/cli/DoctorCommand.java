@@ -16,6 +16,7 @@ import io.waveline.window.verdict.Verdict;
 import io.waveline.window.verdict.WindowLine;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -164,6 +165,12 @@ final class DoctorCommand implements Callable<Integer> {
   private void printProblems(PrintWriter out) {
     if (monitoring != null && !output.isJson()) {
       out.println("Monitoring: " + monitoring.formatSummary() + ".");
+      Double loss = monitoring.medianDetectableLoss();
+      if (loss != null) {
+        out.printf(
+            "Detectable loss: %s%% would be named within 120 s on half of the links.%n",
+            BigDecimal.valueOf(loss).movePointRight(2).stripTrailingZeros().toPlainString());
+      }
     }
     if (diagnosis.isHealthy() && !output.isJson()) {
       out.println("No problems found.");

@@ -514,6 +514,7 @@ public final class Detector {
         window == null ? new CounterMap() : window.statistics,
         listSlowHostLinks(),
         hashes.createReport(context.topology()),
+        countQuery.thresholds(),
         isWarmingUp());
   }
 }

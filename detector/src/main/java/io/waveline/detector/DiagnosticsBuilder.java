@@ -7,6 +7,8 @@ import io.waveline.detector.observation.Capacities;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.Statistic;
+import io.waveline.detector.scoring.ThresholdTable;
+import io.waveline.detector.sensitivity.LinkSensitivity;
 import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
 import io.waveline.window.verdict.Diagnostics;
@@ -23,6 +25,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,7 @@ final class DiagnosticsBuilder {
       CounterMap statistics,
       BitSet slowHostLinks,
       @Nullable HashReport hashes,
+      ThresholdTable thresholds,
       boolean isWarmingUp) {
     Topology topology = context.topology();
     RecordCounts records =
@@ -94,13 +98,22 @@ final class DiagnosticsBuilder {
     if (observation != null) {
       positions.addProblems(problems);
     }
+    LinkSensitivity sensitivity =
+        observation == null || isWarmingUp
+            ? null
+            : new LinkSensitivity(
+                observation,
+                thresholds,
+                directedLink ->
+                    state.watchlist().switches.estimateSampledLoss(directedLink, observation));
+    IntPredicate showsLoss = link -> sensitivity != null && sensitivity.isMonitored(link);
     LinkBaselines baselines = state.baselines();
     int uncoveredCount = 0;
     // The links with the fewest records, each as its rate in thousandths and its index.
     LongSortedSet sparsestLinks = new LongRBTreeSet();
     for (int link = 0; link < topology.getLinkCount() && !isWarmingUp; link++) {
       double rate = LinkClassifier.getRecordsPerMinute(baselines, link);
-      if (rate < LinkClassifier.MIN_RECORDS_PER_MINUTE && context.routing().isRouted(2 * link)) {
+      if (rate < LinkClassifier.MIN_RECORDS_PER_MINUTE && context.routing().isRouted(2 * link) && !showsLoss.test(link)) {
         long packed = (long) (rate * 1000) << Integer.SIZE | link;
         if (++uncoveredCount <= MAX_LIST_LENGTH) {
           sparsestLinks.add(packed);
@@ -137,7 +150,9 @@ final class DiagnosticsBuilder {
         slowHosts,
         problems.listProblems(),
         capacities.findUnverifiedLoad(),
-        LinkClassifier.classifyLinks(topology, hasRecords, observation, records, state, positions),
-        hashes);
+        LinkClassifier.classifyLinks(
+            topology, hasRecords, observation, records, state, positions, showsLoss),
+        hashes,
+        sensitivity == null ? null : sensitivity.createReport());
   }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ final class LinkClassifier {
   private final RecordCounts records;
   private final BitSet distrustedSwitches;
   private final Positions positions;
+  private final IntPredicate showsLoss;
   private final BitSet stoppedLinks;
   private final BitSet busyLinks;
   private final Int2DoubleMap missingCounts;
@@ -84,13 +86,13 @@ final class LinkClassifier {
       Observation observation,
       RecordCounts records,
       DetectorState state,
-      Positions positions,
-      StoppedLinks stopped,
+      Positions positions, IntPredicate showsLoss, StoppedLinks stopped,
       float[] expectedByGroup,
       float[] observedByGroup) {
     this.observation = observation;
     this.records = records;
     this.positions = positions;
+    this.showsLoss = showsLoss;
     distrustedSwitches = state.exports().findDistrustedSwitches();
     state.watchlist().ports.findContradictedSwitches().keySet().forEach(distrustedSwitches::set);
     stoppedLinks = stopped.directedLinks();
@@ -125,7 +127,8 @@ final class LinkClassifier {
       @Nullable Observation observation,
       RecordCounts records,
       DetectorState state,
-      Positions positions) {
+      Positions positions,
+      IntPredicate showsLoss) {
     if (topology.getHostCount() == 0) {
       return UnmonitoredLinks.ofAll(topology.getLinkCount(), Cause.NO_HOSTS);
     }
@@ -138,7 +141,7 @@ final class LinkClassifier {
     Function<StoppedLinks, LinkClassifier> createClassifier =
         stopped ->
             new LinkClassifier(
-                observation, records, state, positions, stopped, expectedByGroup, observedByGroup);
+                observation, records, state, positions, showsLoss, stopped, expectedByGroup, observedByGroup);
     createClassifier.apply(state.stopped()).sumGroups();
     Parallelism parallelism = observation.parallelism();
     List<ClassifiedRange> ranges =
@@ -258,7 +261,8 @@ final class LinkClassifier {
     if (!topology.isHostLink(link) && distrustedSwitches.get(topology.getSourceDevice(2 * link))) {
       return Cause.CONTRADICTIONS;
     }
-    if (getRecordsPerMinute(observation.baselines(), link) < MIN_RECORDS_PER_MINUTE) {
+    if (getRecordsPerMinute(observation.baselines(), link) < MIN_RECORDS_PER_MINUTE
+        && !showsLoss.test(link)) {
       // Records that were never usable leave the whole group without any.
       return stoppedCause != Cause.STOPPED_RECORDS
               && observedByGroup[getGroup(2 * link)] + observedByGroup[getGroup(2 * link + 1)] == 0
@@ -271,6 +275,9 @@ final class LinkClassifier {
     if (silentLinks.isSilent(link)) {
       // Its baseline would take minutes to fall below the limit.
       return Cause.UNCOVERED_LINKS;
+    }
+    if (!showsLoss.test(link)) {
+      return Cause.UNDETECTABLE_LOSS;
     }
     return positions.isIndistinguishable(link) ? Cause.LINK_SETS : null;
   }

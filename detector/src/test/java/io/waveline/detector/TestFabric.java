@@ -36,6 +36,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
@@ -53,10 +54,13 @@ final class TestFabric {
   private static final int FLOWS_PER_WINDOW = 1500;
   private static final int FIRST_UPLINK_IFINDEX = 101;
 
-  /**
-   * How the inventory describes the racks' hashes; they always use murmur3, seeded by their index.
-   */
+  /** How the inventory describes the racks' hashes; they use {@link #rackHash}. */
   EcmpHash statedHash = EcmpHash.MURMUR3;
+
+  /** Murmur3, seeded by the rack's index. An opaque rack's seed is too large to be learned. */
+  ToIntBiFunction<Integer, FlowKey> rackHash =
+      (rack, key) ->
+          Ecmp.computeHash(EcmpHash.MURMUR3, statedHash == EcmpHash.OPAQUE ? ~rack : rack, key);
 
   boolean isEcmpVerified;
   int statedSeedOffset;
@@ -460,7 +464,7 @@ final class TestFabric {
 
   private int selectSpine(int rack, FlowKey key) {
     int[] spines = spinesByRack[rack];
-    int index = Ecmp.selectMember(Ecmp.computeHash(EcmpHash.MURMUR3, rack, key), spines.length);
+    int index = Ecmp.selectMember(rackHash.applyAsInt(rack, key), spines.length);
     return spines[rack == reversedRack ? spines.length - 1 - index : index];
   }
 

@@ -4,8 +4,10 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowRecord;
 import io.waveline.window.Parallelism;
+import io.waveline.window.verdict.DetectableLosses;
 import io.waveline.window.verdict.UnmonitoredLinks;
 import io.waveline.window.verdict.UnmonitoredLinks.Cause;
 import java.util.List;
@@ -57,6 +59,34 @@ class UnmonitoredLinksTest {
     fabric.runWindows(healthyWindowCount, HEALTHY);
     omitRecords(record -> isFirstHost(record.sourceLow));
     assertThat(countLinksAfter(10 - healthyWindowCount)).isEqualTo(Map.of(expected, 1));
+  }
+
+  @Test
+  void statesAHigherDetectableLossForALinkWithFewerRecords() {
+    fabric.isGenerated = flow -> !flow.hasHost(0) || flow.key.sourcePort() % 5 == 0;
+    fabric.runWindows(10, HEALTHY);
+
+    DetectableLosses losses = fabric.verdicts.getLast().details().diagnostics().detectableLosses();
+    Topology topology = fabric.createContext().topology();
+    int link = topology.getUplink(topology.findDevice("host0")) / 2;
+    assertThat(DetectableLosses.findRate(losses.decodeSteps()[link]))
+        .isGreaterThan(losses.median());
+    assertThat(losses.median()).isLessThanOrEqualTo(0.02);
+  }
+
+  @Test
+  void doesNotMonitorLinksWhoseRecordsLossWouldNotChange() {
+    fabric.reportsInterfaces = false;
+    fabric.rackExport =
+        (_, record, writer) -> {
+          record.protocol = 17;
+          record.tcpFlags = 0;
+          writer.addRecord(record);
+        };
+
+    assertThat(countLinksAfter(10)).isEqualTo(Map.of(Cause.UNDETECTABLE_LOSS, LINK_COUNT));
+    assertThat(fabric.verdicts.getLast().details().diagnostics().detectableLosses().median())
+        .isNull();
   }
 
   @Test

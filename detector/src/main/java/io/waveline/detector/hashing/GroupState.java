@@ -22,7 +22,7 @@ final class GroupState {
   private static final int MIN_STABLE_WINDOWS = 24;
 
   /** For this long after a refutation, the detector may have evidence from wrong traces. */
-  private static final int UNCERTAIN_WINDOWS = 6;
+  private static final int UNCERTAIN_WINDOWS = 12;
 
   /** A group is forgotten after an hour without a label. */
   private static final int MAX_IDLE_WINDOWS = 720;

@@ -57,7 +57,7 @@ public final class GroupKey {
     return (key & REUSED_TCP) == 0 || isReusedTcp(key);
   }
 
-  static boolean isReusedTcp(long key) {
+  public static boolean isReusedTcp(long key) {
     return (key & REUSED_TCP) == REUSED_TCP;
   }
 

@@ -133,6 +133,24 @@ public final class PeerModel {
         });
   }
 
+  /** A healthy record: its peer group and its {@link LogThroughput}. */
+  public record Sample(long groupKey, int value) {}
+
+  /** Returns a systematic sample of about {@code count} of the pooled records. */
+  public List<Sample> drawSamples(int count) {
+    double spacing = groups.values().stream().mapToDouble(LogThroughput::sumCounts).sum() / count;
+    List<Sample> samples = new ArrayList<>();
+    double remaining = spacing / 2;
+    for (Map.Entry<Long, float[]> group : groups.entrySet()) {
+      for (int bin = 0; bin < BIN_COUNT; bin++) {
+        for (remaining -= group.getValue()[bin]; remaining < 0; remaining += spacing) {
+          samples.add(new Sample(group.getKey(), bin * UNITS_PER_BIN + UNITS_PER_BIN / 2));
+        }
+      }
+    }
+    return samples;
+  }
+
   /** Finds the groups and services that are slower as a whole in {@code window}. */
   public void measureShifts(GroupHistograms window) {
     Map<Long, float[]> current = window.convertToFloats();

@@ -13,6 +13,7 @@ import io.waveline.server.views.FabricSearch;
 import io.waveline.server.views.FabricSnapshot;
 import io.waveline.server.views.FabricViews;
 import io.waveline.server.views.FabricViews.LinkView;
+import io.waveline.server.views.LinkLosses;
 import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
 import io.waveline.window.verdict.LinkExplanation;
@@ -37,6 +38,8 @@ public final class LinkEndpoints {
    *
    * @param routed whether routes forward over it; absent without a recent window
    * @param safeToDrain absent if the routes or the load are not known; {@code drainReason} says why
+   * @param detectableLoss the smallest loss that would be named within 120 s; absent if there is
+   *     none, or no recent estimate
    * @param window the window of {@code explanation}
    * @param explanation absent unless the link is among those with the most evidence
    */
@@ -47,6 +50,7 @@ public final class LinkEndpoints {
       @Nullable Boolean routed,
       @Nullable Boolean safeToDrain,
       String drainReason,
+      @Nullable Double detectableLoss,
       @Nullable WindowLine window,
       @Nullable LinkExplanation explanation) {}
 
@@ -175,6 +179,7 @@ public final class LinkEndpoints {
             routing.map(_ -> !health.isDrained(id)).orElse(null),
             drain.isSafe,
             drain.reason,
+            LinkLosses.findDetectableLoss(node, snapshot, id).orElse(null),
             snapshot.recentWindows().stream().findFirst().orElse(null),
             findExplanation(snapshot.verdict(), id).orElse(null)));
   }

@@ -72,6 +72,9 @@ public enum GapCause {
   ONE_DIRECTION(
       "links have data records in one direction only, so loss in the other can be missed",
       "Unless their traffic is one-way, check the export of the switches that see the other direction."),
+  UNDETECTABLE_LOSS(
+      "the records of these links would not show 5% loss within 120 s",
+      "Lower the sampling interval, export from more tiers, or export sampled TCP headers by sFlow."),
   MUTED_LINKS(
       "an operator closed the alarms of these links, and they have not recovered",
       "Repair or drain them; otherwise their alarms are raised again when the mutes end."),
@@ -110,6 +113,7 @@ public enum GapCause {
         || this == MAINTENANCE
         || this == UNCOVERED_LINKS
         || this == ONE_DIRECTION
+        || this == UNDETECTABLE_LOSS
         || this == MUTED_LINKS
         || this == LINK_SETS;
   }

@@ -1,6 +1,7 @@
 package io.waveline.server.monitoring;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.waveline.window.verdict.DetectableLosses;
 import io.waveline.window.verdict.UnmonitoredLinks;
 import io.waveline.window.verdict.Verdict;
 import io.waveline.window.verdict.WindowLine;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The links on which a fault could raise an alarm now.
  *
+ * @param medianDetectableLoss the smallest loss that would be named within 120 s on the median
+ *     link; absent if none would be
  * @param gaps why the others could not, worst first; several states of the cluster can each affect
  *     all links
  */
@@ -25,6 +28,7 @@ public record Monitoring(
     int linkCount,
     int monitoredLinkCount,
     @Nullable Long windowStartMs,
+    @Nullable Double medianDetectableLoss,
     List<Gap> gaps) {
   private static final double MAX_IMPAIRED_SHARE = 0.05;
   private static final double MIN_MONITORED_SHARE = 0.5;
@@ -108,7 +112,15 @@ public record Monitoring(
     boolean isDegraded =
         share < MIN_MONITORED_SHARE || impairedCount > MAX_IMPAIRED_SHARE * links.linkCount();
     Status status = monitoredCount == 0 ? Status.NONE : isDegraded ? Status.DEGRADED : Status.OK;
-    return new Monitoring(status, share, links.linkCount(), monitoredCount, startMs, gaps);
+    DetectableLosses losses = verdict.details().diagnostics().detectableLosses();
+    return new Monitoring(
+        status,
+        share,
+        links.linkCount(),
+        monitoredCount,
+        startMs,
+        losses == null || links.links() == null ? null : losses.median(),
+        gaps);
   }
 
   static Monitoring ofOutage(
@@ -116,7 +128,7 @@ public record Monitoring(
     List<Gap> gaps = new ArrayList<>();
     subjectsByCause.forEach(
         (cause, subjects) -> gaps.add(Gap.of(cause, linkCount, linkCount, subjects)));
-    return new Monitoring(Status.NONE, 0, linkCount, 0, windowStartMs, gaps);
+    return new Monitoring(Status.NONE, 0, linkCount, 0, windowStartMs, null, gaps);
   }
 
   /** Returns this assessment for a window between those that an overloaded cluster skips. */
@@ -129,6 +141,7 @@ public record Monitoring(
         linkCount,
         monitoredLinkCount,
         windowStartMs,
+        medianDetectableLoss,
         allGaps);
   }
 

@@ -97,6 +97,14 @@ const createState = (status, windowMs) => [
     createElement("p", {}, status.link.health.reason),
     createCaveat(status.open_alarm),
     createElement("p", {}, "Safe to drain: ", describeDrainAdvice(status)),
+    createElement(
+      "p",
+      {},
+      "Smallest loss that would be named within 120 s: ",
+      status.detectable_loss === undefined
+        ? "none is known"
+        : `${Number((100 * status.detectable_loss).toPrecision(2))}%`,
+    ),
     status.routed === false ? createNote("The link is drained.") : [],
     status.open_advisories.map((advisory) =>
       createElement(

@@ -154,6 +154,7 @@ paths:
                   routed: {type: boolean, description: Whether routes forward over the link in the latest window.}
                   safe_to_drain: {type: boolean, description: "Given the latest routes, loads, alarms and advisories. Absent if the routes or loads are unknown."}
                   drain_reason: {type: string}
+                  detectable_loss: {type: number, description: "The smallest loss in either direction that would be named within 120 s. Absent if none up to 0.2 would be, or without a recent estimate."}
                   open_advisories: {type: array, items: {$ref: "#/components/schemas/AdvisoryEvent"}}
                   window: {$ref: "#/components/schemas/Window"}
                   explanation: {$ref: "#/components/schemas/Explanation"}
@@ -600,6 +601,7 @@ components:
         status: {type: string, enum: [ok, degraded, none]}
         stale: {type: boolean, description: "Publication has stopped or lags, so no window describes the present."}
         monitored_share: {type: number}
+        median_detectable_loss: {type: number, description: The smallest loss that would be named within 120 s on half of the links.}
         link_count: {type: integer}
         monitored_link_count: {type: integer}
         window_start_ms: {type: integer}

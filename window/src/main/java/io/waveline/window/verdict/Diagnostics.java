@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     inventory does not mark as verified; absent if there is none
  * @param unmonitored absent if the detector did not run, and in verdicts of analysis version 2
  * @param hashes absent if no record shows a selection by an unknown hash
+ * @param detectableLosses absent during the warm-up, and if the window has no records
  */
 public record Diagnostics(
     boolean warmingUp,
@@ -35,7 +36,8 @@ public record Diagnostics(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<InputProblem> inputProblems,
     @Nullable LinkLoad unverifiedLoad,
     @Nullable UnmonitoredLinks unmonitored,
-    @Nullable HashReport hashes) {
+    @Nullable HashReport hashes,
+    @Nullable DetectableLosses detectableLosses) {
   public static final Diagnostics NONE =
       new Diagnostics(
           true,
@@ -50,6 +52,7 @@ public record Diagnostics(
           0,
           List.of(),
           List.of(),
+          null,
           null,
           null,
           null);

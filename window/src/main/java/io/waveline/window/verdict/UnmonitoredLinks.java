@@ -47,6 +47,8 @@ public record UnmonitoredLinks(int linkCount, List<Group> groups, @Nullable Link
     UNCOVERED_LINKS,
     @JsonProperty("one_direction")
     ONE_DIRECTION,
+    @JsonProperty("undetectable_loss")
+    UNDETECTABLE_LOSS,
     @JsonProperty("link_sets")
     LINK_SETS
   }

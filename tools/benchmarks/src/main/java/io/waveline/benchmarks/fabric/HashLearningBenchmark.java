@@ -2,7 +2,6 @@ package io.waveline.benchmarks.fabric;
 
 import io.waveline.detector.hashing.HashLearner;
 import io.waveline.detector.offline.FeedAnalysis;
-import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
@@ -10,15 +9,9 @@ import io.waveline.fabric.tracing.FlowBatch;
 import io.waveline.fabric.tracing.PathColumns;
 import io.waveline.fabric.tracing.TraceStatus;
 import io.waveline.fabric.tracing.Tracer;
-import io.waveline.flow.DatagramSource;
-import io.waveline.flow.admission.AdmissionSettings;
-import io.waveline.simulator.Partition;
-import io.waveline.simulator.SimulatedRouteFeed;
 import io.waveline.simulator.Simulation;
 import io.waveline.simulator.network.ClosNetwork;
 import io.waveline.simulator.network.Route;
-import io.waveline.simulator.scenario.Scenario;
-import io.waveline.simulator.scenario.ScenarioLoader;
 import io.waveline.simulator.traffic.Flow;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.WindowContext;
@@ -30,9 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Random;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -50,41 +41,25 @@ public final class HashLearningBenchmark {
   private final Random random = new Random(1);
   private int recordCount;
 
-  private HashLearningBenchmark(Scenario scenario) {
-    simulation = new Simulation(scenario);
+  private HashLearningBenchmark(Simulation simulation) {
+    this.simulation = simulation;
     topology = simulation.createTopology();
     history.apply(RouteBatch.of(simulation.createRouteFeed(), simulation.getEndMs() + 86_400_000));
   }
 
   public static void main(String[] arguments) throws IOException {
-    Map<String, String> overrides =
-        Arrays.stream(arguments)
-            .skip(2)
-            .map(argument -> argument.split("=", 2))
-            .collect(Collectors.toMap(parts -> parts[0], parts -> parts[1]));
     new HashLearningBenchmark(
-            ScenarioLoader.load(arguments[0], Long.parseLong(arguments[1]), overrides))
+            SimulatedAnalysis.loadSimulation(
+                arguments[0], Long.parseLong(arguments[1]), Arrays.stream(arguments).skip(2)))
         .analyzeWindows();
   }
 
   private void analyzeWindows() throws IOException {
     System.out.println("# " + simulation.getScenario().fabric());
     System.out.println("time_s correct wrong inexact learned_switches checkpoint_bytes step_ms");
-    DatagramSource source =
-        simulation.openSource(
-            Partition.ALL,
-            simulation.getStartMs(),
-            simulation.getEndMs(),
-            (flow, _, _, _, _) -> sampleFlow(flow));
     try (FeedAnalysis analysis =
-        new FeedAnalysis(
-            topology,
-            new SimulatedRouteFeed(simulation)::readThrough,
-            source,
-            AnalysisSettings.DEFAULT,
-            AdmissionSettings.DEFAULTS,
-            AlarmPolicy.DEFAULT,
-            1)) {
+        SimulatedAnalysis.openAnalysis(
+            simulation, topology, (flow, _, _, _, _) -> sampleFlow(flow))) {
       long startNs = System.nanoTime();
       for (FeedAnalysis.AnalyzedWindow window;
           (window = analysis.analyzeNextWindow()) != null;
