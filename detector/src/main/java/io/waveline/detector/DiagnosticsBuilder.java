@@ -113,7 +113,9 @@ final class DiagnosticsBuilder {
     LongSortedSet sparsestLinks = new LongRBTreeSet();
     for (int link = 0; link < topology.getLinkCount() && !isWarmingUp; link++) {
       double rate = LinkClassifier.getRecordsPerMinute(baselines, link);
-      if (rate < LinkClassifier.MIN_RECORDS_PER_MINUTE && context.routing().isRouted(2 * link) && !showsLoss.test(link)) {
+      if (rate < LinkClassifier.MIN_RECORDS_PER_MINUTE
+          && context.routing().isRouted(2 * link)
+          && !showsLoss.test(link)) {
         long packed = (long) (rate * 1000) << Integer.SIZE | link;
         if (++uncoveredCount <= MAX_LIST_LENGTH) {
           sparsestLinks.add(packed);

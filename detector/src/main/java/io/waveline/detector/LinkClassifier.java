@@ -86,7 +86,9 @@ final class LinkClassifier {
       Observation observation,
       RecordCounts records,
       DetectorState state,
-      Positions positions, IntPredicate showsLoss, StoppedLinks stopped,
+      Positions positions,
+      IntPredicate showsLoss,
+      StoppedLinks stopped,
       float[] expectedByGroup,
       float[] observedByGroup) {
     this.observation = observation;
@@ -141,7 +143,14 @@ final class LinkClassifier {
     Function<StoppedLinks, LinkClassifier> createClassifier =
         stopped ->
             new LinkClassifier(
-                observation, records, state, positions, showsLoss, stopped, expectedByGroup, observedByGroup);
+                observation,
+                records,
+                state,
+                positions,
+                showsLoss,
+                stopped,
+                expectedByGroup,
+                observedByGroup);
     createClassifier.apply(state.stopped()).sumGroups();
     Parallelism parallelism = observation.parallelism();
     List<ClassifiedRange> ranges =

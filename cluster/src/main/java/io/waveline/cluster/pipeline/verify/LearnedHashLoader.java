@@ -22,9 +22,7 @@ public record LearnedHashLoader(NodeServices services) {
     Consumer<FetchResult> onCheckpoint =
         result -> {
           if (result instanceof FetchResult.Found(byte[] content)) {
-            services
-                .loop()
-                .offload(() -> Optional.of(decodeHashes(content, context)), callback::accept);
+            services.loop().offload(() -> Optional.of(decodeHashes(content, context)), callback);
           } else {
             callback.accept(Optional.empty());
           }
