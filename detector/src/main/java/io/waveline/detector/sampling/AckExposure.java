@@ -2,6 +2,9 @@ package io.waveline.detector.sampling;
 
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.Severity;
+import io.waveline.detector.topology.ParallelLinks;
+import io.waveline.fabric.Topology;
+import java.util.stream.IntStream;
 
 /**
  * Estimates how many of a link's flows have a sampled ACK in a window. Only the lossy ones are
@@ -34,6 +37,28 @@ final class AckExposure {
 
   private double countRecords(int directedLink) {
     return observation.counts().getExposure(directedLink >> 1, directedLink & 1, Severity.STALLED);
+  }
+
+  /**
+   * A tunnelled flow is taken to cross all parallel links alike, even where the hashes favor some.
+   * Its exposure must be spread in the same way, or a rarely used link would explain the loss of
+   * any other.
+   */
+  double estimateFlowCount(int directedLink, double tunnelledShare) {
+    double count = estimateFlowCount(directedLink);
+    Topology topology = observation.getTopology();
+    if (tunnelledShare == 0) {
+      return count;
+    }
+    int link = directedLink >> 1;
+    IntStream parallelLinks =
+        topology.isHostLink(link)
+            ? topology
+                .listEgressLinks(topology.getSourceDevice(2 * link))
+                .map(uplink -> uplink ^ (directedLink & 1))
+            : IntStream.of(ParallelLinks.of(topology).getSet(directedLink));
+    double meanCount = parallelLinks.mapToDouble(this::estimateFlowCount).average().orElse(count);
+    return count + tunnelledShare * (meanCount - count);
   }
 
   double estimateFlowCount(int directedLink) {

@@ -127,12 +127,14 @@ public final class SampledLossMonitor {
                 >= MIN_NOTIFIED_DROP_COUNT;
     windows.add(
         selectFlows(summary, context.startMs(), tracer, exposure, mayBeFull.or(hasNotifiedDrops)));
+    TracedFlows flows =
+        new TracedFlows(
+            windows, retained -> tracer.traceFlows(retained.flows(), retained.startMs()));
     explainer =
         new LossExplainer(
             windows,
-            new TracedFlows(
-                windows, retained -> tracer.traceFlows(retained.flows(), retained.startMs())),
-            exposure::estimateFlowCount);
+            flows,
+            link -> exposure.estimateFlowCount(link, flows.computeTunnelledShare(link)));
     List<SampledLoss> losses = assessCauses(explainer);
     Set<Integer> lossyLinks =
         losses.stream()

@@ -74,6 +74,18 @@ final class TracedFlows {
     double computeValue(int index, Entry entry, double probability);
   }
 
+  /** Returns the share of the link's expected lossy flows that are tunnelled. */
+  double computeTunnelledShare(int directedLink) {
+    LossCause whole = new LossCause(directedLink, 0, Integer.MAX_VALUE, 0, 0);
+    double tunnelled =
+        sumCrossings(
+            whole,
+            (_, entry, probability) -> entry.flow.isTunnelled() ? probability * entry.weight : 0);
+    return tunnelled == 0
+        ? 0
+        : tunnelled / sumCrossings(whole, (_, entry, probability) -> probability * entry.weight);
+  }
+
   double sumCrossings(LossCause cause, CrossingFunction function) {
     double[] sum = {0};
     forEachCrossing(

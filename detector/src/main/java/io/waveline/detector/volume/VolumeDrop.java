@@ -2,6 +2,7 @@ package io.waveline.detector.volume;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
@@ -53,6 +54,9 @@ record VolumeDrop(
 
   /** Either sign of a blackhole must show in this many windows. */
   private static final int MIN_WINDOW_COUNT = 3;
+
+  /** Bounds the work of {@link #hasUsualRoutes}. An older drop is not published. */
+  private static final int MAX_PROBE_STEP_COUNT = 10;
 
   private static final float UNMEASURED = -1;
 
@@ -115,7 +119,8 @@ record VolumeDrop(
   }
 
   /**
-   * Returns whether the routes send the usual traffic over the link, at {@code sinceMs} and now.
+   * Returns whether the routes send the usual traffic over the link from {@code sinceMs} until now.
+   * A short drain may have begun and ended in between.
    */
   boolean hasUsualRoutes(int directedLink, long sinceMs, Observation observation) {
     if (usualProbeCount <= 0) {
@@ -123,7 +128,11 @@ record VolumeDrop(
     }
     RoutingView routing = observation.context().routing();
     RouteProbes probes = new RouteProbes(routing, directedLink);
-    return LongStream.of(Math.max(routing.getFromMs(), sinceMs), observation.context().getEndMs())
+    long fromMs = Math.max(routing.getFromMs(), sinceMs);
+    long spanMs = observation.context().getEndMs() - fromMs;
+    int stepCount = Math.clamp(spanMs / Windows.LENGTH_MS, 1, MAX_PROBE_STEP_COUNT);
+    return LongStream.rangeClosed(0, stepCount)
+        .map(step -> fromMs + spanMs * step / stepCount)
         .allMatch(timeMs -> probes.countCrossings(timeMs) > MIN_ROUTED_SHARE * usualProbeCount);
   }
 
