@@ -8,10 +8,13 @@ import java.util.List;
 /** Divides a bounded number of labels among the groups that need them, the busiest first. */
 final class LabelPlanner {
   /** Bounds the labels in a checkpoint, and the expected number in a window's summaries. */
-  static final int MAX_LABEL_COUNT = 160_000;
+  static final int MAX_LABEL_COUNT = 256_000;
 
-  /** Enough to fit the seed and the order of a small group whose function is known. */
-  private static final int MIN_QUOTA = 48;
+  /**
+   * Enough to fit the seed and the order of a small group whose function is known, even if both
+   * ends of a link report each flow.
+   */
+  private static final int MIN_QUOTA = 80;
 
   /** This many groups get the labels for a search at once, however many others need labels. */
   private static final int FULL_QUOTA_GROUP_COUNT = 16;
