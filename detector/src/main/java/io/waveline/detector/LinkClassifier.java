@@ -300,12 +300,20 @@ final class LinkClassifier {
             .allMatch(
                 own ->
                     IntStream.of(ParallelLinks.of(topology).getSet(own))
-                        .anyMatch(
-                            parallel ->
-                                getObservedCount(parallel) > 0
-                                    || (!stoppedLinks.get(parallel)
-                                        && !lacksRecords(parallel)
-                                        && getMeanCount(parallel) > 0)));
+                        .anyMatch(parallel -> isParallelInUse(link, parallel)));
+  }
+
+  /** Restores the loaded counts of {@code link}. Reads no state that another range updates. */
+  private boolean isParallelInUse(int link, int directedParallel) {
+    loadCounts(directedParallel >> 1);
+    int group = getGroup(directedParallel);
+    boolean isInUse =
+        getObservedCount(directedParallel) > 0
+            || (getMeanCount(directedParallel) > 0
+                && !lacksRecords(directedParallel)
+                && !hasStopped(observedByGroup[group], expectedByGroup[group]));
+    loadCounts(link);
+    return isInUse;
   }
 
   /** Flows that cross a link in maintenance leave only their load on the other links. */
