@@ -1,0 +1,54 @@
+# The path from UDP to the workers
+
+## Problem
+
+UDP to publication should match nfcapd's records per CPU-second, about 300 ns a record. **It does not**; [Performance](../../docs/performance.md#on-one-machine) has the figures.
+
+## Profile
+
+async-profiler with kernel stacks, `compare-udp wavecrest 8`, 1.55M records/s, the last two thirds of 75 to 90 s, in ns a record. Each column is one run on five cores
+of a saturated machine, where the cluster began with a backlog and equal code varied by up to 25%.
+
+| Threads | e62f3c74 | be02efa0 | With the heap options | Floor |
+| --- | --- | --- | --- | --- |
+| Relay: the drop count | 168 | under 1 | under 1 | 0 |
+| Relay: receiving | 85 | 64 | 58 | 50, in the kernel |
+| Relay: decoding and packing | 84 | 65 | 61 | |
+| Relay: spool, batches, sending | 62 | 39 | 38 | 20 |
+| Nodes: event loops and disks | 165 | 163 | 151 | 55 |
+| Collector | 119 | 126 | 50 | |
+| Compilers | 163 | 205 | 143 | 0 in a long run |
+| Analysis | 675 | 737 | 643 | |
+
+A record's 16 bytes are passed over about 29 times, at about 2 ns each. With the kernel's receiving, that floor leaves under 200 ns for decoding and analysis.
+The event loops spend a third of their time in code that is not yet optimized, and no method there takes over 17 ns.
+
+## Each change
+
+| Change | Its own gain, ns a record |
+| --- | --- |
+| `SO_MEMINFO` instead of `/proc/net/udp`. The table was long because the generators had 20,000 sockets on the same machine | 167 here, 4 on `medium` |
+| `recvmmsg` through the foreign function API. The kernel's 51 ns did not change; the gain is the JDK's locks and address objects | 17 |
+| A pause of up to 10 ms instead of 2 ms between reads, and one wake-up, chunk and write each 50 ms instead of each 450 KB | 5 in receiving, about 25 after it |
+| An owner indexes a batch once on arrival, where it made four passes | 8 in that method; not visible in the thread's total |
+| `MinHeapFreeRatio=70` and `MaxTenuringThreshold=1`. Large arrays had started a marking cycle every 4 s | About 70, for 50% more resident memory |
+| An embedded relay reaches its node in memory, and shards move to the node that receives them | Not above the noise: the event loops took 121 instead of 132. It should be more with TLS, which was not measured |
+
+A fixed, pre-touched heap of 4 GiB left the collector at 61 ns, and the first windows as late as before, so it did not become the default. A fixed heap with 16 MiB regions took 79 ns.
+
+## Not built
+
+| Option | Reason |
+| --- | --- |
+| Raw datagrams in spool, batches and segments | Saves about 20 ns of packing, but triples the 29 passes, the heap and the disks. The digest is over packed bytes |
+| The spool as the first copy | Saves one of three direct writes, about 5 ns. Spool files mix windows and shards, so retention, repair and `verify` would need a second format |
+
+## nfcapd on the full fabric
+
+With 20,000 exporters nfcapd kept under a tenth of the records, at 0.15M to 0.2M per CPU-second. Its rate on `medium` is therefore the one to beat.
+
+## Next
+
+1. The analysis is over half of the time, and compilation an eighth of a short run.
+2. A frame is copied to the heap, and its batch out of it again. Holders could write from the socket's buffer.
+3. The relay looks an exporter up three times, and the owner once, at about 3 ns each.
