@@ -66,4 +66,4 @@ Keeping raw datagrams would save about 50 ns here, but triples the bytes in spoo
 Given the full fabric's 25,000 exporters at 100,000 datagrams a second, nfcapd used a whole core and kept under a tenth of the records: 0.17M to 0.19M per CPU-second.
 That measures its limit on exporters, so we compare with its rate on `medium`.
 
-None of about 20 runs on the full fabric repeated the fourfold CPU time of one earlier run. Only one of them had several threads.
+None of about 20 runs on the full fabric repeated the fourfold CPU time of one earlier run. Only two of them had several threads.
