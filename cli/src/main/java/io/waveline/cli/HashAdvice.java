@@ -14,7 +14,7 @@ final class HashAdvice {
   static List<Diagnosis.Problem> listNotes(HashReport report) {
     List<Diagnosis.Problem> notes = new ArrayList<>();
     if (report.learnedSwitchCount() > 0) {
-      double labelCount = Math.max(1.0, report.labelCount());
+      double labelCount = (double) Math.max(1, report.labelCount());
       notes.add(
           new Diagnosis.Problem(
               LEARNED_HASHES,
