@@ -34,6 +34,11 @@ All keep the digests. The times are those of the second pass of runs that shared
 | Link classification, the excess test, the searches for floods and volume drops, and the checkpoint's sections run on all threads | No CPU time, but latency |
 | Each zone is one subtree | Two edges of the tree cross between three sites, whatever the number of nodes. Bytes were not measured |
 
+## Result
+
+On a new seed of the full fabric, the localizer took 801, 839 and 867 ms a window, against 1,063, 1,084 and 1,017 ms before these changes, in simultaneous pairs. It allocated 553 MiB instead of 743.
+The later commit also has new features. **The aim was 500 ms.** [Three analyzers with 3M links](../../docs/performance.md#a-million-hosts) went from 6.8 to 4.6 s a window, which includes gains of the workers.
+
 ## A thousand faults at once
 
 With 500 host, 400 rack and 100 spine faults from one instant, the localizer took 4.1 to 6.8 CPU-seconds a window, of which attribution was 76%. That part runs on all cores.
@@ -47,6 +52,7 @@ Selecting the causes was 2%. We ran `analyze` on the 65 s after the onset, once 
 | The same, and so are those beyond 192 that can get an alarm | 139 | 668 | 910 |
 
 We guessed that the cost follows the flows. A sample has only about 50 here, and a suspect costs about 8 ms whatever its size. Every limit named fewer faults, which ranks above speed, so none was kept.
+Without a limit, three analyzers that shared four cores took 3.4 s a window in one run, and their last digest equaled that of `analyze`.
 The third row is the one to take if a localizer of two cores must carry such an event.
 
 ## The checkpoint
