@@ -29,7 +29,9 @@ class GoldenDigestTest {
           7,
           "f7049b1e771cb3e3bde61e3c5ad8e294",
           8,
-          "d009d05e74ed23d40ddb51ab097ce968");
+          "d009d05e74ed23d40ddb51ab097ce968",
+          9,
+          "cbcf109aeb70fdf1c0201ea5b92a620c");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
