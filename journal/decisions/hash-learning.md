@@ -31,7 +31,8 @@ Figures are the shares of traces that equal the true path from 120 to 180 s, on 
 - **Linux's policy 3 is not policy 1.** We expected the same hash of the 5-tuple. Policy 3 mixes it with the inner header's by lookup3. With that, and the ports at byte 28
   instead of our guess of 20, all 20,000 packets that a kernel forwarded match.
 - **A quota of 48 labels and a budget of 160,000.** The full fabric learned only about 1,200 of its 26,000 switches a window, and had 48% of its traces after 40 s. Our reading is that both
-  ends of a link report each flow, so that most groups needed two windows. The quota is now 80 and the budget 256,000.
+  ends of a link report each flow, so that most groups needed two windows. With a quota of 80 and a budget of 256,000, another seed had 80% after 40 s and 99.4% after 70 s. Its
+  checkpoint grew from 22 MB to at most 29 MB. In a profile of that run on a busy machine, a window took about 24 CPU-seconds: 12 in the tracer, 1.7 in the label scan and 0.2 in the learner.
 
 ## Left
 
