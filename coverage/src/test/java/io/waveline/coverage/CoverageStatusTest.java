@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.waveline.coverage.ExportGenerator.ExportStream;
 import io.waveline.coverage.StreamTally.SequenceUnit;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A window's status is right whenever its true coverage is over 2 points from 95%. */
+@Tag("integration")
 class CoverageStatusTest {
   @ParameterizedTest
   @CsvSource({"16, 0.1", "16, 0.5", "8, 0.1", "10, 0.2"})

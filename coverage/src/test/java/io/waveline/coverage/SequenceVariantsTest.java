@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coverage with nonstandard sequence numbers, changing ports and retired switches. */
+@Tag("integration")
 class SequenceVariantsTest {
   private static final int EXPORTER_COUNT = 200;
   private static final StarFabric FABRIC = new StarFabric(EXPORTER_COUNT);

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.fabric.EcmpHash;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("integration")
 class AdvisoryTest {
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final String UPLINK_SET =

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.detector.TestFabric.Flow;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The main service of a host becomes slow while its link has an alarm for a weaker fault. */
+@Tag("integration")
 class AlarmReviewTest {
   private static final int HOST = 20;
   private static final Consumer<Flow> SLOW_SERVICE =

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.detector.TestFabric.Flow;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * An alarm waits for one active timeout only if flows that are not yet exported could be the cause.
  */
+@Tag("integration")
 class AlarmTimingTest {
   private static final String HOST_LINK = "host20";
   private static final int RACK = 2;

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.window.verdict.Findings;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults and other causes that last longer than the memory of a baseline. */
+@Tag("integration")
 class BaselineMemoryTest {
   private static final int HOST = 20;
   private static final String HOST_LINK = "host" + HOST;

@@ -15,10 +15,12 @@ import io.waveline.window.verdict.LinkExplanation;
 import io.waveline.window.verdict.Verdict;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("integration")
 class DetectorTest {
   private static final int WARM_UP_WINDOWS = 12;
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);

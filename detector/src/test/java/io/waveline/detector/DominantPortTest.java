@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.window.verdict.Findings;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One port has all or nearly all flows toward a host, and none of the flows that it sends. */
+@Tag("integration")
 class DominantPortTest {
   private static final int HOST = 20;
   private static final String ADVISORY = "HOST_OR_LINK [host20] raised";

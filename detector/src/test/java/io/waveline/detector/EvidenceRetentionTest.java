@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Evidence and alarms across export gaps, route flaps and topology changes. */
+@Tag("integration")
 class EvidenceRetentionTest {
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
 

@@ -10,11 +10,13 @@ import io.waveline.detector.TestFabric.Flow;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A host's baseline has learned its slow flows, because they had no sudden onset. */
+@Tag("integration")
 class HostAuditTest {
   private static final int HOST = 20;
 

@@ -14,11 +14,13 @@ import io.waveline.window.verdict.WindowLine;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("integration")
 class IdleRackTest {
   /** Returns the coverage while 600 more flows a window lead to a silent rack. */
   private static double measureCoverageInSurge(

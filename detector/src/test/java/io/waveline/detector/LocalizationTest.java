@@ -14,9 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A real fault has an alarm on its own link, on no other, and for as long as it lasts. */
+@Tag("integration")
 class LocalizationTest {
   private static final int WARM_UP_WINDOWS = 12;
   private static final String UPLINK = getUplinkId(2, 1);

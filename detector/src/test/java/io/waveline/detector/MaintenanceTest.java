@@ -11,10 +11,12 @@ import io.waveline.window.verdict.UnmonitoredLinks;
 import io.waveline.window.verdict.Verdict;
 import io.waveline.window.verdict.WindowLine;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("integration")
 class MaintenanceTest {
   private static final String UPLINK = TestFabric.getUplinkId(1, 2);
 

@@ -10,11 +10,13 @@ import io.waveline.window.verdict.Symptom;
 import io.waveline.window.verdict.Verdict;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mild faults of a host link raise one alarm with the right symptom within a minute. */
+@Tag("integration")
 class MildHostLinkFaultTest {
   private static final int HOST = 20;
   private static final int WINDOWS_PER_MINUTE = 12;

@@ -15,11 +15,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Most records are one sampled packet, and a blocked flow leaves none, or rarely a SYN. */
+@Tag("integration")
 class MissingTrafficTest {
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Faults and repairs that the detector's memory still hides or delays. */
+@Tag("integration")
 class OpenMemoryBugsTest {
   private static final int HOST = 20;
   private static final String HOST_LINK = "host" + HOST;

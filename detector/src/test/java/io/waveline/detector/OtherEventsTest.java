@@ -12,11 +12,13 @@ import java.util.Collections;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Congestion and slow services, alone and together with a fault. */
+@Tag("integration")
 class OtherEventsTest {
   private static final int HOST = 20;
   private static final String HOST_LINK = "host" + HOST;

@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Alarms from the counters of a rack's 40 Gbit/s uplink port, which is polled every 20 s. */
+@Tag("integration")
 class PortAlarmsTest {
   private static final String UPLINK = TestFabric.getUplinkId(0, 1);
   private static final String RAISED = UPLINK + " raised";

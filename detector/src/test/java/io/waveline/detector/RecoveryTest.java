@@ -9,9 +9,11 @@ import io.waveline.detector.TestFabric.Flow;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A repaired link recovers whatever happens on other links, and whatever happened before. */
+@Tag("integration")
 class RecoveryTest {
   private static final int HOST = 20;
   private static final String RAISED = "HOST_OR_LINK [host20] raised";

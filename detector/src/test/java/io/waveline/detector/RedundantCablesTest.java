@@ -11,11 +11,13 @@ import io.waveline.window.verdict.InputProblem;
 import io.waveline.window.verdict.UnmonitoredLinks;
 import io.waveline.window.verdict.Verdict;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("integration")
 final class RedundantCablesTest {
   private static final int HEALTHY_WINDOWS = 14;
 

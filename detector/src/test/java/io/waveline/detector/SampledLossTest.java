@@ -21,12 +21,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each flow has one sampled segment and one sampled ACK. */
+@Tag("integration")
 class SampledLossTest {
   private static final String UPLINK = TestFabric.getUplinkId(0, 1);
   private static final int UPLINK_IFINDEX = 102;

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.detector.TestFabric.Flow;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Mild faults, and the variation of healthy hosts that resembles them. */
+@Tag("integration")
 class SensitivityTest {
   private static final int MATURE_WINDOWS = 28;
   private static final int HOST = 20;

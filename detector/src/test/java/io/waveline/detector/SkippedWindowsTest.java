@@ -9,10 +9,12 @@ import io.waveline.window.verdict.Verdict;
 import io.waveline.window.verdict.WindowLine;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** To the step, a window that the cluster skips is one without any message. */
+@Tag("integration")
 class SkippedWindowsTest {
   private static final String LINK = TestFabric.getUplinkId(1, 2);
 

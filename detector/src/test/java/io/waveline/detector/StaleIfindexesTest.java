@@ -12,6 +12,7 @@ import io.waveline.flow.InterfaceCounters;
 import io.waveline.flow.InterfaceName;
 import io.waveline.window.verdict.InputProblem;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * A rack with an opaque hash has exchanged the ifindexes of its ports to spine1 and spine2, so
  * every record of a fault on the second link names the first.
  */
+@Tag("integration")
 class StaleIfindexesTest {
   private static final String HEALTHY_LINK = TestFabric.getUplinkId(2, 1);
   private static final String FAULTY_LINK = TestFabric.getUplinkId(2, 2);

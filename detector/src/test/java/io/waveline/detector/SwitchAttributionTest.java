@@ -12,11 +12,13 @@ import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("integration")
 class SwitchAttributionTest {
   private static final String UPLINK = TestFabric.getUplinkId(0, 1);
   private static final int UPLINK_IFINDEX = 102;

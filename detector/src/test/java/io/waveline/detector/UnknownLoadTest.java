@@ -14,6 +14,7 @@ import io.waveline.window.verdict.Symptom;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Verdicts on records whose load is unknown, reversed, tagged or not forwarded. */
+@Tag("integration")
 class UnknownLoadTest {
   private static final int WARM_UP_WINDOWS = 12;
   private static final int SOURCE_RACK = 2;

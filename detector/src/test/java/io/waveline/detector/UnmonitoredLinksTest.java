@@ -15,10 +15,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("integration")
 class UnmonitoredLinksTest {
   private static final int UPLINK_COUNT = TestFabric.RACK_COUNT * TestFabric.SPINE_COUNT;
   private static final int LINK_COUNT =

@@ -15,8 +15,10 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("integration")
 class WrongInputsTest {
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
 

@@ -9,9 +9,11 @@ import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One rack's uplink changes its state twice a second, which changes a route of every rack. */
+@Tag("integration")
 final class FlappingUplinkTest {
   private static final int SWITCH_COUNT = 66;
   private static final long EVENT_INTERVAL_MS = 500;

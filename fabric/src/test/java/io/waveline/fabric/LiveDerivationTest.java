@@ -33,12 +33,14 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The feed of {@code routes derive --live}, alone and as the successor of another run. */
 @Timeout(60)
+@Tag("integration")
 final class LiveDerivationTest {
   private static final List<String> LINKS = List.of("t1-s1", "t1-s2", "t2-s1", "h1-t1");
 

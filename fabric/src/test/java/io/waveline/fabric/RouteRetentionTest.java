@@ -12,11 +12,13 @@ import io.waveline.fabric.tracing.TraceStatus;
 import io.waveline.fabric.tracing.Tracer;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the routing history keeps of withdrawn routes, ties and earlier releases. */
+@Tag("integration")
 final class RouteRetentionTest {
   private static final String DEFAULT_PREFIX = "0.0.0.0/0";
   private static final String RACK_PREFIX = "10.0.2.0/24";

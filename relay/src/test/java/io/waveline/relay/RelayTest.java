@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -45,6 +46,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real sockets, files and time, against a model cluster whose routes are always complete. */
 @Timeout(90)
+@Tag("integration")
 class RelayTest {
   private static final Path SOFTFLOWD = Path.of("/usr/sbin/softflowd");
   private static final Endpoint ANY_PORT = new Endpoint("127.0.0.1", 0);

@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogType;
 
 /** An operator's way through the console, in headless Chromium. */
+@Tag("integration")
 class ConsoleTest {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
   private static final String WATERMARK = "{\"time_ms\":1700000060000,\"watermark\":true}";

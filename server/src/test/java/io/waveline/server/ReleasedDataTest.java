@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +30,7 @@ import tools.jackson.databind.JsonNode;
  * <p>An alarm is open, except in the archive of sFlow samples. The other one of a09a53a7 also has a
  * muted alarm, an open advisory and port counters.
  */
+@Tag("integration")
 class ReleasedDataTest {
   @TempDir private Path directory;
 

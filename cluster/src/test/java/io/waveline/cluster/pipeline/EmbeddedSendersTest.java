@@ -11,9 +11,11 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The sender of each of three nodes has a third of the racks, and not the node's first shards. */
+@Tag("integration")
 class EmbeddedSendersTest {
   private static final int NODE_COUNT = 3;
   private static final int RECORD_COUNT = 4;

@@ -7,10 +7,12 @@ import io.waveline.protocol.Frame.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("integration")
 class MtuMismatchTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 2})

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Two senders with the same datagrams, of which one dates sFlow late and sometimes lacks templates,
  * among random faults, an idle gap and a restore.
  */
+@Tag("integration")
 class RelayPairTest {
   private static final int NODE_COUNT = 3;
   private static final int DATAGRAMS_PER_WINDOW = 6;

@@ -12,11 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which nodes have roles, and what they repeat, when several faults overlap. */
+@Tag("integration")
 class RoleRecoveryTest {
   @ParameterizedTest
   @ValueSource(ints = {3_000, 4_000, 5_000})

@@ -7,10 +7,12 @@ import io.waveline.protocol.Frame.Outcome;
 import io.waveline.window.AnalysisSettings;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("integration")
 class RollingUpgradeTest {
   private static final int OLD_VERSION = AnalysisSettings.ANALYSIS_VERSION;
   private static final int NEW_VERSION = OLD_VERSION + 1;

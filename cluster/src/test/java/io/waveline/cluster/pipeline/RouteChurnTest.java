@@ -13,9 +13,11 @@ import io.waveline.window.AnalysisSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A flapping uplink changes routes of every rack twice a second. */
+@Tag("integration")
 final class RouteChurnTest {
   private static final int EVENTS_PER_WINDOW = 10;
 

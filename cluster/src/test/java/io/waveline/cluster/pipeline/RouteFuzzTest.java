@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Submits extreme routes, settings and topologies among restarts and restores. Whatever is
  * accepted, no node throws, every window is analyzed, and all nodes have the same routes.
  */
+@Tag("integration")
 class RouteFuzzTest {
   private static final int WINDOW_COUNT = 6;
   private static final int RACK_COUNT = 3;

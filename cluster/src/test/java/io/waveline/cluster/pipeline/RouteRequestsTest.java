@@ -24,9 +24,11 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Route feeds, queries and changes of a window's inputs on a running pipeline. */
+@Tag("integration")
 class RouteRequestsTest {
   private final PipelineCluster cluster =
       new PipelineCluster(3, 3, 64 << 20, PipelineCluster.RETENTION);

@@ -14,12 +14,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Member i is in site i mod 3. */
+@Tag("integration")
 class SiteCopiesTest {
   @Test
   void storesEachIndexInASecondSiteAlthoughItsOwnSiteAnswersFirst() {

@@ -17,10 +17,12 @@ import io.waveline.window.verdict.WindowLine;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("integration")
 class StepFailureTest {
   private final PipelineCluster cluster = new PipelineCluster(3);
   private final TestSender sender = cluster.startSender();

@@ -12,12 +12,14 @@ import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.protocol.Frame.Outcome;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Route watermarks on node 0 while the correct clocks are no majority of the members. */
+@Tag("integration")
 class TiedClocksTest {
   private PipelineCluster cluster;
 

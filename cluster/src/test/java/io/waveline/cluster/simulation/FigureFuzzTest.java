@@ -27,12 +27,14 @@ import io.waveline.window.verdict.Verdict;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Analyzes a faulty link with extreme speeds, counters and durations, and commits each verdict. No
  * step or state machine throws, and every published figure is finite.
  */
+@Tag("integration")
 class FigureFuzzTest {
   private static final int RACK_COUNT = 4;
   private static final int FLOW_COUNT = 150;

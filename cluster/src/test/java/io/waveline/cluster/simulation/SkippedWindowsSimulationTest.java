@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.cluster.simulation.ClusterRun.Options;
 import io.waveline.cluster.simulation.ClusterRun.Result;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Each run also checks all invariants, and compares every digest with the offline analysis. */
+@Tag("integration")
 class SkippedWindowsSimulationTest {
   @Test
   void namesAFaultThatStartsJustAfterAnOutageOfAnHour() {

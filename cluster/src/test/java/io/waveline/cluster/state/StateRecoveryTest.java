@@ -38,11 +38,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The state on the real control log and blob store, on three simulated machines. */
+@Tag("integration")
 class StateRecoveryTest {
   private static final long TIMEOUT_MS = 120_000;
   private static final int WINDOW_COUNT = 1_300;

@@ -20,9 +20,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Attribution on a host link whose records have 1 in 1,024 packets of mostly smaller flows. */
+@Tag("integration")
 class PacketSamplingTest {
   private static final int INTERVAL = 1024;
   private static final int PACKET_OCTETS = 1500;

@@ -21,6 +21,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Unless stated otherwise, an agent retains the fewest hashes, as in the largest fabrics. */
+@Tag("integration")
 class AgentLeasesTest {
   private static final long START_MS = 1_800_000_000_000L;
   private static final long COMMIT_DELAY_MS = 4_500;

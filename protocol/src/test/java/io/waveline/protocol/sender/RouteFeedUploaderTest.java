@@ -16,10 +16,12 @@ import java.net.Socket;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(90)
+@Tag("integration")
 class RouteFeedUploaderTest {
   @Test
   void findsTheOnlyNodeAtItsNewAddress() throws Exception {

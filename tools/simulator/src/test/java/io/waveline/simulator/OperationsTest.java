@@ -14,11 +14,13 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The signature that each kind of operation leaves in the records. The target is host 5. */
+@Tag("integration")
 class OperationsTest {
   private static final int HOST = 5;
 

@@ -18,11 +18,13 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The messages have the layout of those of FRR 8.4, which bin/frr-fabric runs. */
+@Tag("integration")
 final class FpmSourceTest {
   private static final int MAIN_TABLE = 254;
 

@@ -22,11 +22,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("integration")
 final class GnmiSourceTest {
   private static final String GROUP = "next-hop-groups/next-hop-group[id=7]";
   private static final String ROUTE = "ipv4-unicast/ipv4-entry[prefix=10.1.0.0/16]";

@@ -1,0 +1,469 @@
+# Journal
+
+Each file describes the code at the time of writing. The manual in docs/ describes it today.
+
+## Decisions
+
+- [Acknowledge at commit, and keep records out of consensus](decisions/acknowledge-at-commit.md)
+- [Admission in capture time](decisions/admission.md)
+- [Further controls for the alarm policy](decisions/alarm-controls.md)
+- [Alarm delivery and the console](decisions/alarm-delivery.md)
+- [Alarms by signature](decisions/alarm-policy.md)
+- [Analysis versions](decisions/analysis-versions.md)
+- [The speed of `analyze`](decisions/analyze-speed.md)
+- [A budget for attribution](decisions/attribution-budget.md)
+- [Attribution by mechanism](decisions/attribution.md)
+- [Skipping the oldest part of a backlog](decisions/backlog.md)
+- [Backup, restore and mutes](decisions/backup-and-mutes.md)
+- [Baseline: the first commit that worked end to end](decisions/baseline.md)
+- [The black-box checker](decisions/black-box-checker.md)
+- [Moving and deleting blobs](decisions/blobs.md)
+- [Bundles and hosts with several links](decisions/bundles-and-multihomed-hosts.md)
+- [Choosing among causes](decisions/cause-selection.md)
+- [Review of the checks that changed since d35e9d7](decisions/changed-checks.md)
+- [Simulating the whole cluster](decisions/cluster-simulation.md)
+- [The record loop, fourth round](decisions/column-unpacking.md)
+- [Telling congestion from a fault](decisions/congestion-or-fault.md)
+- [Misses and false alarms on links between switches](decisions/core-links.md)
+- [What the fixes since d35e9d7 cost in analysis time](decisions/cost-of-fixes.md)
+- [Estimating coverage](decisions/coverage.md)
+- [The path from UDP to the workers](decisions/data-path.md)
+- [Decoding speed](decisions/decode-speed.md)
+- [Which throughputs count as slow](decisions/density-ratio-levels.md)
+- [Stating the smallest loss that would be named](decisions/detectable-loss.md)
+- [What each part of the detector gains](decisions/detector-ablations.md)
+- [Three rounds, and what crosses the network](decisions/detector-rounds.md)
+- [Stages of the detector without a package cycle](decisions/detector-stages.md)
+- [Empty, old and corrupt disks](decisions/disk-fencing.md)
+- [In a tie between analyzers' clocks, the earlier one counts](decisions/earlier-clock-in-a-tie.md)
+- [Records per CPU-second, third round](decisions/efficiency.md)
+- [Erasure codes for checkpoints and segments](decisions/erasure-codes.md)
+- [The oracle](decisions/evaluation-oracle.md)
+- [Every analyzer votes, and how 1,000 voters elect a leader](decisions/every-analyzer-votes.md)
+- [Evidence under unknown routes](decisions/evidence-under-unknown-routes.md)
+- [A command founds a cluster](decisions/explicit-founding.md)
+- [Learning each exporter's behaviour](decisions/exporter-models.md)
+- [Making the false-alarm rate measurable](decisions/fast-false-alarm-evaluation.md)
+- [Performance before analysis on arrival](decisions/first-release-figures.md)
+- [Learning the hashes of opaque switches](decisions/hash-learning.md)
+- [Load that unusual exporters hide](decisions/hidden-load.md)
+- [History in pages outside the snapshot](decisions/history-pages.md)
+- [A host's own counters as evidence](decisions/host-counters.md)
+- [Hosts that are slow by themselves](decisions/host-variation.md)
+- [Alarms without present evidence](decisions/inconclusive-alarms.md)
+- [Scenarios written without reading the detector](decisions/independent-scenarios.md)
+- [Bounded ingest memory without deadlock](decisions/ingest-memory.md)
+- [Importing the inventory](decisions/inventory-import.md)
+- [JVM options for nodes, relays and batch commands](decisions/jvm-options.md)
+- [Reading export from Kafka](decisions/kafka-connector.md)
+- [The lagged model, and work on arrival](decisions/lagged-model.md)
+- [Reported losses on the way to the cluster that are intended](decisions/limits-of-delivery.md)
+- [Reported limits of inputs, states and credentials](decisions/limits-of-inputs.md)
+- [`routes derive --live` begins with snapshots](decisions/live-derivation.md)
+- [The load generator](decisions/load-generator.md)
+- [The localizer's fixed cost, and what sharding by pod would gain](decisions/localizer-cost.md)
+- [Maintenance as an input of the step](decisions/maintenance.md)
+- [The normalized message](decisions/message-format.md)
+- [Running MicroRaft on the event loop](decisions/microraft.md)
+- [Module layout](decisions/module-layout.md)
+- [Which links can raise an alarm](decisions/monitoring-status.md)
+- [Naming a fault that is probable but has not won](decisions/naming-probable-faults.md)
+- [Node start](decisions/node-start.md)
+- [What the on-call engineer sees](decisions/on-call.md)
+- [One deterministic step per window, as rounds on opaque bytes](decisions/one-step-per-window.md)
+- [Tracing behind opaque hashes](decisions/opaque-hashes.md)
+- [A simulated week of operations](decisions/operations-suite.md)
+- [A doubtful template decodes nothing](decisions/outdated-templates.md)
+- [Overload: sample, then skip windows in runs](decisions/overload.md)
+- [Faults under packet sampling](decisions/packet-sampling.md)
+- [Windows that stop the cluster](decisions/poison-windows.md)
+- [Port counters from Prometheus](decisions/polled-counters.md)
+- [What we took from published localizers](decisions/published-methods.md)
+- [A queue or a fault on a host link](decisions/queue-or-fault.md)
+- [A lab of real TCP](decisions/real-tcp-lab.md)
+- [The record loop and the trace sample](decisions/record-loop.md)
+- [The relay](decisions/relay.md)
+- [A restore supersedes the events that it lost](decisions/restore-event.md)
+- [Known limits of route feeds and capacity](decisions/route-and-capacity-limits.md)
+- [How the route connector knows that its routes are current](decisions/route-connector.md)
+- [Deriving routes from the topology](decisions/route-derivation.md)
+- [The route feed states snapshots, unknown spans and its writer](decisions/route-feed-statements.md)
+- [When windows stop waiting for a route feed](decisions/route-feed-timeout.md)
+- [The inventory divides the switches between route writers](decisions/route-writer-scope.md)
+- [Routing history and compiled tables](decisions/routing-tables.md)
+- [Loss from sampled headers](decisions/sampled-headers.md)
+- [A second independent generator](decisions/second-generator.md)
+- [Storing three copies cheaply](decisions/segment-copies.md)
+- [When to stop waiting for a sender](decisions/sender-timeouts.md)
+- [The sender](decisions/sender.md)
+- [The cost of the sending side](decisions/sending-side.md)
+- [Runs on separate machines](decisions/separate-machines.md)
+- [sFlow leases](decisions/sflow-leases.md)
+- [Naming faults from sFlow samples](decisions/sflow-samples.md)
+- [Placing shards](decisions/shard-placement.md)
+- [What the simulator models, and how](decisions/simulator-model.md)
+- [Simulator speed](decisions/simulator-speed.md)
+- [Stalls with a majority reachable](decisions/site-links.md)
+- [Copies within a site](decisions/site-local-copies.md)
+- [Telling a slow service from a host's link](decisions/slow-service-or-fault.md)
+- [Stalled flows: a blocked link, or the host](decisions/stalled-flows.md)
+- [Analysis on arrival, on separate machines](decisions/streaming-cluster.md)
+- [Delay and recovery in a surge](decisions/surge-recovery.md)
+- [Tracing fewer records in a surge](decisions/surge-sampling.md)
+- [Packet deficits and port counters](decisions/switch-counts.md)
+- [Checking relays, route feeds and webhooks on three sites](decisions/three-site-check.md)
+- [Tracing speed](decisions/tracing-speed.md)
+- [Runtime and transport](decisions/transport.md)
+- [Doubt makes the load unknown](decisions/unknown-load.md)
+- [Held-out kinds of operations](decisions/unseen-kinds.md)
+- [The other disks are verified before one is replaced](decisions/verify-disks-before-a-replacement.md)
+- [The fixed cost of a window](decisions/window-cost.md)
+- [From watermark to publication](decisions/window-latency.md)
+- [The cluster's side of work on arrival](decisions/work-on-arrival.md)
+- [Wrong inventories and routes](decisions/wrong-inputs.md)
+
+## Bugs
+
+- [An added member ended the wait for an absent holder](bugs/added-member-ends-wait-for-fragments.md)
+- [The advisory of a slow host ended and returned](bugs/advisory-ends-while-host-is-slow.md)
+- [A slow host's advisory hid later loss of its link](bugs/advisory-hides-later-loss.md)
+- [Cluster 11: alarms raised after a backup are not superseded](bugs/alarms-after-the-backup.md)
+- [Alarms despite port counters, and odds that were never measured](bugs/alarms-despite-counters.md)
+- [An Alertmanager restart lost a resolution](bugs/alertmanager-restart-loses-resolution.md)
+- [Detector A7: slow services explained a link on which no port stayed fast](bugs/all-services-slow.md)
+- [`analyze` left results of two runs together](bugs/analyze-partial-output.md)
+- [A backup failed when a page of the history was sealed](bugs/backup-at-a-page-seal.md)
+- [A backup lacked a confirmed change](bugs/backup-lacked-a-confirmed-change.md)
+- [A timer replaced the only backup with an empty history](bugs/backup-of-another-history.md)
+- [A blocked leader was kept after a follower returned](bugs/blocked-leader-reelected.md)
+- [detector C3: coverage ignored a lost rack's incast](bugs/c03-surge-of-a-lost-rack.md)
+- [detector C4: a counter for each template hid a part of the loss](bugs/c04-loss-with-template-counters.md)
+- [detector C4: unusual sequence numbers lowered coverage without any loss](bugs/c04-sets-and-template-counters.md)
+- [Cached port counters undid the correction of overstated speeds](bugs/cached-port-counters.md)
+- [A new disk stayed unready while two live neighbours were unreachable](bugs/catch-up-across-cut-links.md)
+- [A new disk at its size limit lacked recent segments](bugs/catch-up-at-the-size-limit.md)
+- [A new disk was ready without all of its segments](bugs/catch-up-omits-substitute-copies.md)
+- [After a restore, one route change was taken for a full table](bugs/change-taken-for-table.md)
+- [A checkpoint reset forgot silent exporters and open advisories](bugs/checkpoint-reset-forgets-state.md)
+- [Two commands resolved a link wrongly](bugs/cli-link-lookup.md)
+- [The leader's clock hid a stall, or reported a false one](bugs/clock-offset-hides-stall.md)
+- [After a backward clock step in an outage, a relay forwarded its old watermark](bugs/clock-step-during-an-outage.md)
+- [A short clock step postponed all route changes](bugs/clock-step-postpones-routes.md)
+- [A receiver that caught up paged for closed alarms](bugs/closed-alarms-paged.md)
+- [Erasure-coded segments were not repaired below six members](bugs/coded-segments-below-six-members.md)
+- [Two IPFIX sessions of one socket shared a stream after a relay's restart](bugs/collector-ports-after-restart.md)
+- [Large route batches at several analyzers passed the route limit together](bugs/concurrent-route-batches.md)
+- [Congestion ended the correction of an understated sampling interval](bugs/congestion-ends-interval-correction.md)
+- [Congestion ended the advisory of a host that was still slow](bugs/congestion-ends-slow-host-advisory.md)
+- [N13 to N16: wrong statements of the console and the API](bugs/console-wrong-answers.md)
+- [A restarted relay's former sampling interval replaced its partner's](bugs/copy-with-restored-options.md)
+- [A second relay turned congestion into false alarms](bugs/copy-without-options.md)
+- [A corrupt packet length passed as a truncated capture](bugs/corrupt-capture-length.md)
+- [A corrupt relay file kept its node from starting](bugs/corrupt-relay-files.md)
+- [A node with corrupt segment files was ready](bugs/corrupt-segments-and-ready.md)
+- [Corrupt segments were never repaired](bugs/corrupt-segments-kept.md)
+- [The fixes of W45, W46 and W50 left lasting wrong statuses](bugs/coverage-after-idle-and-moved-streams.md)
+- [Coverage that was too high, or wrong in every second window](bugs/coverage-errs-low.md)
+- [A cut between two followers blocked a new disk and every removal](bugs/cut-link-blocks-recovery.md)
+- [A switch's impossible records were lost after a restart, or validated a stale template everywhere](bugs/defects-of-one-switch.md)
+- [A delayed duplicate reverted a template](bugs/delayed-template-duplicate.md)
+- [A paused derived route feed overtook its events](bugs/derive-pause.md)
+- [A restart of the derived route feed stopped publication for hours](bugs/derive-restart-time.md)
+- [An event of an unknown link ended the derived route feed](bugs/derive-unknown-link.md)
+- [A data race gave one window two digests](bugs/diagnostics-race.md)
+- [A window's digest depended on the timing of the localizer's threads](bugs/diagnostics-read-changing-alarms.md)
+- [`doctor --relay` passed a relay that had stopped working](bugs/doctor-passes-failed-relay.md)
+- [After a restore, a rack's last uplink was safe to drain](bugs/drain-advice-on-unknown-routes.md)
+- [The only next hop of a default route was safe to drain](bugs/drain-cuts-outside-route.md)
+- [drain-far-end: a drain was called safe although it filled the links at the other end](bugs/drain-far-end.md)
+- [W68: a drain filled the remaining uplink, which got an alarm](bugs/drain-fills-sibling.md)
+- [detector E1: overstated speeds turned congestion into alarms](bugs/e01-overstated-speeds.md)
+- [detector E6: a second NetFlow v9 process was decoded with the first one's template](bugs/e06-second-netflow9-process.md)
+- [detector E9: a fault shorter than an overlong active timeout got no alarm](bugs/e09-fault-within-a-long-timeout.md)
+- [detector E10: an active timeout under 5 s was taken for 5 s](bugs/e10-short-timeout.md)
+- [The peers' traffic decided the loss in the window in which an outage ended](bugs/end-of-outage-by-own-volume.md)
+- [Concurrent repairs stored the same fragment](bugs/equal-repaired-fragments.md)
+- [A repeated route line replaced a later one with the same time](bugs/equal-route-times.md)
+- [Two members could not exchange their addresses](bugs/exchanged-addresses.md)
+- [Exchanged start and end times hid faults and passed `doctor`](bugs/exchanged-flow-times.md)
+- [`explain` refused an exact interface name](bugs/explain-interface-name.md)
+- [`explain` described another link for a partial name](bugs/explain-partial-name.md)
+- [Bulk copies raised alarms although port counters were on](bugs/extrapolated-spare-capacity.md)
+- [Inputs that make every node throw (cluster 2)](bugs/extreme-inputs.md)
+- [fading-records: records that faded never counted as stopped](bugs/fading-records.md)
+- [Whom to exclude when the leader sees nothing wrong](bugs/failure-blame.md)
+- [faults-on-some-ports and W64: faults that slow only some ports](bugs/faults-on-some-ports.md)
+- [`routes send` went on with a cluster that had lost its routes](bugs/feed-follows-new-history.md)
+- [`routes send` did not find an analyzer that had moved](bugs/feed-ignores-new-address.md)
+- [A relay's first late messages went unreported](bugs/first-refusals-unreported.md)
+- [One flapping rack uplink stalled publication on the largest fabric](bugs/flapping-uplink.md)
+- [`alarms --follow` omitted the alarms of a cluster that was founded anew](bugs/follow-after-new-founding.md)
+- [A follower beside a cut-off leader answers for over 6 s](bugs/follower-answers-beyond-six-seconds.md)
+- [A majority of former members resumes its history after a restore](bugs/former-majority.md)
+- [A former member ended a cluster that an earlier release had restored](bugs/former-member-after-upgrade.md)
+- [N1: cut-through switches spread one link's errors over the fabric](bugs/forwarded-errors.md)
+- [A new disk was ready without its fragments](bugs/fragments-before-the-topology.md)
+- [The full tables of a restarted feed superseded a delayed link event](bugs/full-tables-outdate-event.md)
+- [Steady input held a link event with a wrong time](bugs/future-event-held-by-input.md)
+- [future-link-event: one link event in the future ended `routes derive --live` at each start](bugs/future-link-event.md)
+- [A future watermark of one region was never taken back](bugs/future-region-watermark.md)
+- [sFlow that a relay reported as dropped was counted later](bugs/future-sflow.md)
+- [Every second window of a gap is complete after one window of history](bugs/gap-after-one-window.md)
+- [detector H5: a quiet link counted as monitored for minutes without a record](bugs/h05-quiet-link.md)
+- [Detector B7: any fit ruled out the unknown cause on a core link](bugs/hardly-a-harm.md)
+- [A second fault behind opaque hashes stayed a suspect (hidden-opaque-fault)](bugs/hidden-opaque-fault.md)
+- [Detector A8 and W52: a host learned a fault that had no sudden onset](bugs/host-audits.md)
+- [Racks that sent for one window made every later window incomplete](bugs/idle-after-one-window.md)
+- [An idle relay made relays that were cut off together lose a backlog](bugs/idle-relay-uses-grace-period.md)
+- [`doctor` blamed the export for a faulty link's few flows](bugs/impaired-link-taken-for-stopped-export.md)
+- [All copies of an index in one site](bugs/index-in-one-site.md)
+- [Misstated scales, vendor counters and new racks had no safe side](bugs/inputs-without-a-safe-side.md)
+- [Bugs between the redesigns](bugs/integration-of-the-redesigns.md)
+- [An outage of an hour removed a valid sampling interval](bugs/interval-lost-in-outage.md)
+- [The status was `ok` while publication was 126 s behind](bugs/lagging-route-feed-status.md)
+- [Large cookies got 431, and an underscore in a receiver's host a wrong message (N8)](bugs/large-cookies-and-underscores.md)
+- [A restart's full tables left the prefixes of a late link event](bugs/late-event-leaves-prefixes.md)
+- [One late link event made the watermark overtake a backlog](bugs/late-event-overtakes-backlog.md)
+- [Late events of a flapping port postponed timely link events](bugs/late-flaps-postpone-events.md)
+- [One link event over 10 s out of order ended `routes derive --live` at every restart](bugs/late-link-event-ends-feed.md)
+- [A stream of late link events stopped the watermark of `routes derive --live`](bugs/late-link-event-stream.md)
+- [No alarm was delivered if only the leader could not reach a receiver](bugs/leader-cut-from-receiver.md)
+- [A leader that accepted no connections stopped publication](bugs/leader-without-inbound-connections.md)
+- [A burst of link events stopped the watermarks of `routes derive`](bugs/link-event-burst.md)
+- [One link event out of order postponed all following ones](bugs/link-event-drift.md)
+- [One link event out of order ended `routes derive`](bugs/link-event-out-of-order.md)
+- [The locale changed verdicts and digests](bugs/locale-changes-digests.md)
+- [Loss beside a slow host or a slow service was missed](bugs/loss-beside-slow-host.md)
+- [A node without the last checkpoint was ready](bugs/lost-checkpoint-while-ready.md)
+- [Lost flows ended an advisory, or kept an alarm open](bugs/lost-flows-in-life-cycle.md)
+- [Coverage ignored the incast that a lost rack sent](bugs/lost-rack-that-sends-an-incast.md)
+- [Ten or more sequence counters in a stream looked like loss](bugs/many-template-counters.md)
+- [Of two clocks, the later one was the median](bugs/median-of-two-clocks.md)
+- [Three exports that hid faults passed `doctor` (detector E2, E4, E5)](bugs/misleading-exports.md)
+- [A missed route update put an alarm on a healthy link (detector D3; partly fixed)](bugs/missed-route-update.md)
+- [A fault on an untraceable path was reported as a slow rack switch](bugs/missing-switch-routes.md)
+- [A wrong seed or route copied a fault onto a healthy uplink (detector D2 to D4; partly fixed)](bugs/mistraced-uplinks.md)
+- [Three sFlow racks multiplied the load of all unsampled racks by 1,024](bugs/mixed-sampling-modes.md)
+- [A wrong MTU on one node paused publication repeatedly](bugs/mtu-mismatch.md)
+- [A mute that ended in a gap raised an alarm on a repaired link](bugs/mute-ends-in-a-gap.md)
+- [A restarted relay decoded no NetFlow v9 whose source port had changed](bugs/netflow9-port-after-restart.md)
+- [A new command kept the old peer version](bugs/new-command-with-old-peer-version.md)
+- [A new disk waited for five minutes after a window had committed](bugs/new-disk-waits-after-the-commit.md)
+- [A pair with a new member stayed unready after one lost disk](bugs/new-learner-blocks-pair.md)
+- [No analyzer started with a `noexec` temporary directory](bugs/noexec-temporary-directory.md)
+- [A nonstandard counter over several ports or domains looked like loss](bugs/nonstandard-counter-over-ports.md)
+- [One earlier odd record validated a stale template for all switches](bugs/odd-record-validates-template.md)
+- [A one-way cut in a bare majority paused publication](bugs/one-way-cut-in-a-bare-majority.md)
+- [An only node that ended right after each start reached no remedy](bugs/only-node-never-counts-failures.md)
+- [Overlapping faults behind opaque hashes exhausted a small heap](bugs/opaque-faults-exhaust-heap.md)
+- [Healthy rates absorbed faults behind opaque hashes (W67, detector G1 and G2)](bugs/opaque-healthy-rates.md)
+- [A voter of a former pair admitted an empty disk](bugs/outdated-voter-admits-empty-disk.md)
+- [A partly stored segment kept a new disk unready](bugs/partly-stored-segment-keeps-disk-unready.md)
+- [A new disk waited for a segment that no window needed](bugs/partly-stored-segment.md)
+- [A packet slightly longer than its original length ended a capture](bugs/pcap-original-length.md)
+- [pending-tied-route: an earlier run's late line replaced the routes of a tied event](bugs/pending-tied-route.md)
+- [persistent-connections: long-lived connections hide faults](bugs/persistent-connections.md)
+- [A leader's probes failed with high member ids](bugs/probe-with-high-member-ids.md)
+- [A delayed PUT without a revision reverted a later change (W23)](bugs/put-without-revision.md)
+- [One record of a quiet switch validated a stale template for all switches](bugs/quiet-switch-validates-template.md)
+- [rare-flaps: outages a minute apart were not named](bugs/rare-flaps.md)
+- [A new disk was ready without its fragments while two holders were down](bugs/ready-with-absent-fragment-holders.md)
+- [An alarm followed its link id to a healthy cable](bugs/reassigned-link-id.md)
+- [Records without ports were traced unless they were first in their message](bugs/records-without-ports.md)
+- [A reduced route watermark was acknowledged in full](bugs/reduced-last-watermark.md)
+- [A reduced port speed on a quiet link was named late or never](bugs/reduced-speed-on-quiet-link.md)
+- [redundant-feed-burst: a surviving feed left the prefixes of one that ended within a burst](bugs/redundant-feed-burst.md)
+- [A cut region lost its backlog if the attempt changed](bugs/region-cut-with-a-failover.md)
+- [A region that was cut off with its route feed lost its backlog](bugs/region-cut-with-its-route-feed.md)
+- [Counted batches got no answer after their shards had changed](bugs/regrouped-batches-need-index.md)
+- [Faults in a relay's diagnostics and listen addresses](bugs/relay-diagnostics.md)
+- [After a joint outage, a relay on a limited link lost its backlog](bugs/relay-on-a-limited-link.md)
+- [A released route batch halted the node](bugs/released-route-batch-read-as-digest.md)
+- [A removal lost records when the same members failed twice](bugs/removal-after-repeated-failure.md)
+- [Removing a live member lost the records of failed ones](bugs/removal-of-last-holder.md)
+- [A removal lost fragments while new disks waited](bugs/removal-while-new-disks-wait.md)
+- [Renaming a device discarded its baselines](bugs/renamed-device.md)
+- [A repeated route POST brought back a replaced route](bugs/repeated-route-request.md)
+- [A repaired link's advisory stayed open, and the next fault got no event](bugs/repeated-slowdown.md)
+- [After the upgrade from 236a423, repeated route lines replaced newer ones](bugs/repeats-after-first-release.md)
+- [The documented topology change refused an events file that the live feed had accepted](bugs/replace-refuses-events.md)
+- [After a restore, the tables of `routes derive --replace` were not recognized](bugs/replacing-tables-after-restore.md)
+- [`replay` never ended if scheduled settings raised the route margin](bugs/replay-route-margin.md)
+- [A past switch outage made every restart of `routes derive --live` fail](bugs/restart-after-switch-outage.md)
+- [After a restart, an out-of-order link event never took effect](bugs/restart-loses-tied-event.md)
+- [A dead relay stopped publication during back-to-back restarts](bugs/restarted-leader-resets-sender-timeouts.md)
+- [A restated route could replace that of a later link event with the same time](bugs/restated-route-replaces-tied-event.md)
+- [After a restore, relays dropped the records of newer switches](bugs/restore-drops-newer-switches.md)
+- [A restore resolved the alerts of alarms that were still open](bugs/restore-resolved-open-alerts.md)
+- [A resumed leader was ready with old state](bugs/resumed-leader-is-ready.md)
+- [Retries to a rack without power counted as its lost records](bugs/retries-counted-as-lost-records.md)
+- [A switch that returned to the inventory had its former derived routes](bugs/returning-switch-keeps-routes.md)
+- [Review of the tests replaced since a09a53a7](bugs/review-of-replaced-tests.md)
+- [The third site kept all shards after a cut had healed (cluster 26)](bugs/roles-after-a-healed-cut.md)
+- [A localizer that is slow from its start, and continual restarts](bugs/roles-and-timeouts.md)
+- [Cluster 6 and 7: a rollback without a witness goes unnoticed](bugs/rollback-without-witness.md)
+- [Wrong routes from guesses about the feed](bugs/route-feed.md)
+- [Route feeds](bugs/route-feeds.md)
+- [Malformed route input was misread or got the wrong error](bugs/route-request-errors.md)
+- [One upload exhausted a node's heap](bugs/route-upload-memory.md)
+- [Routes were acknowledged before the backup was applied, and lost](bugs/routes-before-restore.md)
+- [A host's sFlow samples counted between its flow records](bugs/samples-between-slices.md)
+- [A backlog on lossy links between sites keeps publication behind](bugs/saturated-site-links.md)
+- [The founders of a grown cluster founded a second history](bugs/second-history-of-founders.md)
+- [second-redefinition: a stale copy won after two changes in 10 minutes](bugs/second-redefinition.md)
+- [A dead relay stopped publication for a whole rolling restart](bugs/sender-timeouts-in-short-attempts.md)
+- [One lost datagram hid that an exporter numbers sets (detector C4)](bugs/set-numbering-after-loss.md)
+- [sFlow samples beside IPFIX turned host-link alarms into advisories](bugs/sflow-beside-flow-records.md)
+- [Correcting an sFlow relay's clock made its next records late](bugs/sflow-clock-correction.md)
+- [sFlow: W4, W5 and two agents at one address](bugs/sflow-copies.md)
+- [Delayed sFlow copies from an agent's first seconds counted twice](bugs/sflow-copy-taken-for-reboot.md)
+- [sFlow double counts](bugs/sflow-double-counts.md)
+- [A relay pair counted dropped sFlow samples twice](bugs/sflow-drops-in-a-pair.md)
+- [sFlow counted twice when a restarted agent passed its former highest number](bugs/sflow-restart-passes-former-head.md)
+- [sFlow without XDR padding was refused](bugs/sflow-without-padding.md)
+- [sFlow sources without drops multiplied a shared counter](bugs/sflow-zero-drops.md)
+- [W68: bulk copies in shallow queues of core links (open for lossy copies)](bugs/shallow-core-queues.md)
+- [Domains with one counter that send in different windows looked like loss](bugs/shared-counter-in-different-windows.md)
+- [The reset of a shared counter looked like loss](bugs/shared-counter-reset.md)
+- [A sampling interval stayed unknown after two domains had once disagreed](bugs/shared-interval-conflict.md)
+- [Repeated short bulk copies got advisories despite port counters](bugs/short-copies-get-advisories.md)
+- [A short drain raised a blackhole alarm under packet sampling](bugs/short-drain-as-blackhole.md)
+- [A shuffle raised alarms on four spine links](bugs/shuffle-on-spine-links.md)
+- [An alarm named the sibling of a blocked cable](bugs/sibling-of-a-blocked-cable.md)
+- [SIGTERM left a relay's last second unsent](bugs/sigterm-leaves-last-second.md)
+- [An incast of the other racks makes windows incomplete beside silent racks](bugs/silent-rack-beside-incast.md)
+- [`WavelineRelaySilent` missed a relay that had received nothing since its start](bugs/silent-relay-rule.md)
+- [A relay gradually adopted a clock step that it had rejected](bugs/slew-to-rejected-clock.md)
+- [A slow clock and a repeated batch took back a correct watermark](bugs/slow-clock-rewinds-routes.md)
+- [A slow service closed the alarm of a link that was still faulty](bugs/slow-service-closes-alarm.md)
+- [A slow spool disk lost records](bugs/slow-spool-disk.md)
+- [The slower of two derived feeds lost a link event](bugs/slower-feed-loses-tied-event.md)
+- [`analyze` did not start with `-Xmx256m`](bugs/small-heap-start.md)
+- [Cluster 13: a relay did not know of datagrams lost at its sockets](bugs/socket-drops.md)
+- [After a restart within a burst of link events, watermarks confirmed stale routes for minutes](bugs/split-burst-confirms-stale-routes.md)
+- [After a restore, spooled windows were traced on the backup's routes](bugs/spool-on-restored-routes.md)
+- [Two stale ifindexes blamed a healthy link](bugs/stale-ifindexes.md)
+- [A sampling interval that was no longer announced overrode the inventory for good](bugs/stale-sampling-interval.md)
+- [After a restart of all nodes, a relay was waited for only 2 s](bugs/stale-sender-delays.md)
+- [A stalled spool disk stopped forwarding](bugs/stalled-spool-disk.md)
+- [Three wrong checks at the start of a node](bugs/start-up-checks.md)
+- [A step that the kernel always killed stopped publication](bugs/step-killed-every-time.md)
+- [A step that never ends, and figures that are not finite](bugs/step-that-never-ends.md)
+- [Frequent attempts kept a cut link in the tree (cluster 21)](bugs/suspicions-across-attempts.md)
+- [After a restore, one route of a takeover stood for its whole table](bugs/takeover-route-before-its-table.md)
+- [Throttled processors were taken for overload](bugs/throttling-taken-for-overload.md)
+- [A clock that is behind delays the backlog of an outage](bugs/tied-clocks-after-an-outage.md)
+- [Two clocks that disagree admit a future watermark](bugs/tied-clocks.md)
+- [A transient defect stayed usual and validated a stale template](bugs/transient-defect-stays-usual.md)
+- [The search for drained switches could outlast a window](bugs/transit-search-cost.md)
+- [The evaluation took buffered records for lost ones](bugs/true-coverage-of-buffered-records.md)
+- [A truncated clock response blocks route batches forever](bugs/truncated-clock-response.md)
+- [truncated-findings: a finding beyond the first 16 set a state for one window](bugs/truncated-findings.md)
+- [A truncated response looked complete](bugs/truncated-response.md)
+- [A sender's tunnel through its own zone lost records](bugs/tunnel-through-own-zone.md)
+- [W68: two weak faults gave a healthy border link an alarm](bugs/two-faults-below-a-border-link.md)
+- [New disks were ready without their fragments while one holder was down](bugs/two-new-disks-and-an-absent-holder.md)
+- [two-sflow-agents: two agents behind one address counted twice or not at all](bugs/two-sflow-agents.md)
+- [Congestion prevents the correction of an understated sampling interval](bugs/understated-busy-rack.md)
+- [An understated port speed made faults pass as congestion](bugs/understated-port-speeds.md)
+- [The simulation missed two planted bugs](bugs/undetected-planted-bugs.md)
+- [N2, N3, N4, N7: record content was ignored](bugs/uninterpreted-records.md)
+- [Unknown routes after a restore moved an alarm to a healthy link](bugs/unknown-routes-drain-alarm.md)
+- [Independent faults on a switch's links got one advisory (detector G4, W67; partly fixed)](bugs/unlike-faults-on-one-switch.md)
+- [N9: a fault on a host's unlisted link alarmed its listed one](bugs/unlisted-host-link.md)
+- [A recovered owner kept its single shard](bugs/unmeasured-short-work.md)
+- [A stop lost messages beyond the spool's bound without a report](bugs/unreported-spool-loss.md)
+- [A switch with a constant defect lost its records after a relay's restart](bugs/unsampled-switch-loses-records.md)
+- [A flow with an untraceable ACK path counted against its data path](bugs/untraceable-ack-path.md)
+- [The upgrade from 236a423 closed alarms if timestamps were whole seconds](bugs/upgrade-with-whole-seconds.md)
+- [A zone cut during a rolling upgrade lost records (upgrade-zone-cut)](bugs/upgrade-zone-cut.md)
+- [An upgraded relay ignored its saved nodes](bugs/upgraded-relay-saved-nodes.md)
+- [W1: records in a gap were acknowledged and never counted](bugs/w01-acknowledged-in-a-gap.md)
+- [W2: a restored cluster acknowledged uncounted records](bugs/w02-acknowledged-after-restore.md)
+- [W3: an undecoded copy vouched for decoded records](bugs/w03-undecoded-copy.md)
+- [W4: a restarted sFlow agent's datagrams were acknowledged and dropped](bugs/w04-sflow-restart.md)
+- [W5: sFlow counted twice in a relay pair](bugs/w05-sflow-copies.md)
+- [W6: copies decoded with a stale template replaced correct ones](bugs/w06-stale-template.md)
+- [W7: a relay delivered to a cluster that its configuration did not name](bugs/w07-foreign-cluster.md)
+- [W8: with one node down, a returning relay stopped forwarding](bugs/w08-lookups-block-forwarding.md)
+- [W9: a cut of 7 s lost a relay's records](bugs/w09-short-cut.md)
+- [W10: an owner shed windows that fit its buffer](bugs/w10-shedding-in-a-backlog.md)
+- [W11: after one failed write, the spool stayed in memory](bugs/w11-spool-after-write-failure.md)
+- [W12: the relay dropped the switches of a scheduled topology](bugs/w12-scheduled-switches.md)
+- [W13: a relay whose clock was behind deleted valid spooled messages](bugs/w13-clock-behind-at-start.md)
+- [W14: four kills during a step discarded its window](bugs/w14-kills-during-a-step.md)
+- [W15: an embedded relay lost datagrams on SIGTERM](bugs/w15-embedded-relay-sigterm.md)
+- [W16: a restarted idle relay delayed windows by 12 s](bugs/w16-idle-relay.md)
+- [W17: an added member could not start again](bugs/w17-added-member-restart.md)
+- [W18: a former member destroyed a restored cluster](bugs/w18-history-id.md)
+- [W19: a member left before the others had the history](bugs/w19-removal-before-copy.md)
+- [W20: two concurrent removals ended the cluster](bugs/w20-concurrent-removals.md)
+- [W21: a removal was confirmed while the member voted](bugs/w21-removal-confirmed-early.md)
+- [W22: overlapping backups corrupted the file](bugs/w22-overlapping-backups.md)
+- [W23: a paused node reverted a newer topology](bugs/w23-delayed-topology-change.md)
+- [W24: a node stayed ready when its disk was emptied](bugs/w24-disk-emptied-while-running.md)
+- [W25: a node was ready before it had its segments](bugs/w25-ready-before-segments.md)
+- [W26: a disk from the time of one member forked the state](bugs/w26-old-single-member-disk.md)
+- [W27: two members deadlocked on one lost disk](bugs/w27-two-members-lost-disk.md)
+- [W28: a restore that was left out on one node deleted the restored blobs](bugs/w28-restore-left-out.md)
+- [W29: four members confirmed a write that two had](bugs/w29-even-quorum.md)
+- [W30: an unknown outcome was answered with 409](bugs/w30-unknown-membership-outcome.md)
+- [W31: a transient read error hid intact blobs](bugs/w31-transient-read-error.md)
+- [W32: a late route line replaced a newer one](bugs/w32-late-route-line.md)
+- [W33: a route line out of order across a watermark was dropped](bugs/w33-route-line-out-of-order.md)
+- [W34: routes of a backup outlived the full tables](bugs/w34-restored-routes.md)
+- [W35: a restart of `routes derive --live` left a link down](bugs/w35-derive-restart.md)
+- [W36: workers kept routes that were taken back](bugs/w36-rewound-routes.md)
+- [W37: a Routes frame without a watermark advanced the watermark](bugs/w37-routes-without-watermark.md)
+- [W38: a flapping port stopped the watermarks of `routes derive --live`](bugs/w38-flapping-port.md)
+- [W39: trace requests stopped publication](bugs/w39-trace-requests.md)
+- [W40: withdrawn prefixes were never freed](bugs/w40-withdrawn-prefixes.md)
+- [W41: a briefly wrong inventory ended a regional feed](bugs/w41-region-of-reverted-inventory.md)
+- [W42: each attempt leaked its checkpoint while routes were missing](bugs/w42-requests-of-ended-attempts.md)
+- [W43: slow readers exhausted the heap](bugs/w43-slow-readers.md)
+- [W44: a lagged model was used with another topology](bugs/w44-lagged-model-topology.md)
+- [W45: loss at a window's end was not counted](bugs/w45-loss-at-window-end.md)
+- [W46: the loss of one of a switch's streams was not counted](bugs/w46-silent-stream.md)
+- [W47: idle switches hid the outage of busy ones](bugs/w47-idle-peers-hide-outage.md)
+- [W48: template-only switches made the forecast infinite](bugs/w48-exploding-forecast.md)
+- [W49: a silent exporter's volume drifted to its peers' mean](bugs/w49-forecast-drift.md)
+- [W50: drained and idle switches counted as lost](bugs/w50-idle-switches.md)
+- [W51: an export gap delayed alarms by four times its length](bugs/w51-coverage-memory.md)
+- [W52 and W53: baselines learned faults](bugs/w52-reference-baselines.md)
+- [W54 and W78: route flaps discarded evidence, closed alarms and ended mutes](bugs/w54-route-flaps.md)
+- [W55: a topology change closed alarms, raised false ones and discarded evidence](bugs/w55-topology-change.md)
+- [W56: a drained link got an alarm in every window](bugs/w56-drained-link-alarms.md)
+- [W57: a reverted withdrawal of a spine's routes closed an alarm](bugs/w57-route-withdrawal.md)
+- [W58: under packet sampling, a blackhole that returned unrepaired got no alarm](bugs/w58-returning-blackhole.md)
+- [W59: port counters suppressed the alarm of a steadily busy link](bugs/w59-usual-port-load.md)
+- [W60: ports at a standby speed filled the watchlist](bugs/w60-standby-ports.md)
+- [W61: port counters missed one kind of alarm and raised three false ones](bugs/w61-port-counters.md)
+- [W62: one understated speed turned congestion elsewhere into alarms](bugs/w62-one-wrong-speed.md)
+- [W63: another cause kept a repaired link's alarm open](bugs/w63-alarm-review.md)
+- [W64: a host link that slows all its flows was not named](bugs/w64-uniform-slowdown.md)
+- [W65: a ceiling on a host link with uniform flows was not named](bugs/w65-ceiling-on-uniform-flows.md)
+- [W66: latency near a learned queue delay gets only an advisory (open without port counters)](bugs/w66-latency-near-queue-delay.md)
+- [W67: other missed faults (open)](bugs/w67-other-misses.md)
+- [W68: false alarms (open)](bugs/w68-false-alarms.md)
+- [W68: false alarms on host links (open)](bugs/w68-host-links.md)
+- [W68: the false alarms on host links in the weekly mix](bugs/w68-weekly-host-alarms.md)
+- [W69: one slow service got a `host_or_link` advisory](bugs/w69-slow-service-advisory.md)
+- [W70: a drain was called safe on half of the load](bugs/w70-drain-load.md)
+- [W71: Alertmanager paged up to 5 minutes late](bugs/w71-late-pages.md)
+- [W72: a muted link was `healthy`](bugs/w72-muted-link-state.md)
+- [W73: old windows were presented as the present](bugs/w73-stale-windows.md)
+- [W74: alerts were not resolved by a leader whose clock was ahead](bugs/w74-resolutions-and-clock-offset.md)
+- [W75: an unconfirmed monitoring status was never corrected](bugs/w75-unconfirmed-monitoring-status.md)
+- [W76: one cut-off node masked `WavelineDeliveryStalled`](bugs/w76-stale-gauges-in-rules.md)
+- [W77: `HEAD /readyz` was 200 without a majority](bugs/w77-head-requests.md)
+- [W78: a mute that was set during a stall ended early](bugs/w78-mute-during-stall.md)
+- [W79: a drained uplink's switch "would keep no healthy link"](bugs/w79-drained-uplink-reason.md)
+- [W80: the console overstated or omitted](bugs/w80-console-statements.md)
+- [W81: a YAML alias was read as its anchor's name](bugs/w81-yaml-aliases.md)
+- [W82: semicolon CSV was misread or refused](bugs/w82-semicolon-csv.md)
+- [W83: one sFlow packet of 1970 made `analyze` write every window since](bugs/w83-capture-time-gap.md)
+- [W84: a template without an end time passed `doctor`, and six smaller decoding errors](bugs/w84-decoding-errors.md)
+- [W85: `ReleasedDataTest` depended on a free port](bugs/w85-released-data-test.md)
+- [W86: checks had been changed to suit the detector](bugs/w86-loosened-checks.md)
+- [A webhook's 204 with a length header blocked its feed](bugs/webhook-status-204.md)
+- [An emoji could crash the YAML parser](bugs/yaml-surrogate-pairs.md)
