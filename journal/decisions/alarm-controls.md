@@ -31,3 +31,8 @@ The second and third rules together removed 2 of 7 false alarms in a replay, and
 
 f02e560e is restored with an equal golden digest, but with `StrictMath.exp`. Fitting fewer flows on links where another cause is established would save most, but it delays faults on such links, and was not tried.
 The causes, waits and refits were not ablated.
+
+## Fresh seeds
+
+The rate did not fall measurably: 50 a week (10 to 190), against 55 (5 to 180) on other seeds before. The three false alarms, `week:11200005428`, `week:11200007428` and `mixed:11200000395`, are all between
+switches, and were not investigated. On the same 116 clear faults among operations, naming was unchanged and alarms fell from 86 to 82. A rule for each observed false win has not converged either.
