@@ -15,6 +15,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three sites of three analyzers and one sender, after an outage of all analyzers. */
 class SaturatedSiteLinksTest {
@@ -24,38 +26,42 @@ class SaturatedSiteLinksTest {
   private static final int END_WINDOW = OUTAGE_END_WINDOW + 24;
   private static final int RECORDS_PER_MESSAGE = 40;
 
-  /** Copies of a message add bytes without adding analysis time. */
-  private static final int COPIES_PER_MESSAGE = 15;
+  /** Copies of a message add bytes, but no analysis time. These saturate the links for 60 s. */
+  private static final int HIGH_COPY_COUNT = 60;
 
-  /** About 2.5 times what batches and segments need without a backlog. */
+  /** These saturate the links for 15 s, in which pings seldom show the congestion. */
+  private static final int LOW_COPY_COUNT = 15;
+
+  /** About 2.5 times what {@link #HIGH_COPY_COUNT} needs without a backlog. */
   private static final long LINK_BYTES_PER_SECOND = 400_000;
 
   @Test
   void publishesABacklogOverLinksThatDropATenthOfThePackets() {
-    assertBacklogIsPublished(1, 0.1);
+    assertBacklogIsPublished(1, 0.1, HIGH_COPY_COUNT);
   }
 
   @Test
-  void publishesABacklogOverLinksThatDropThreeTenthsOfThePackets() {
-    assertBacklogIsPublished(1, 0.3);
+  void publishesASmallBacklogOverLinksThatDropThreeTenthsOfThePackets() {
+    assertBacklogIsPublished(1, 0.3, LOW_COPY_COUNT);
   }
 
   @Test
   void publishesWithin80SecondsForLiveSendersOverLinksThatDropThreeTenthsOfThePackets() {
-    Result result = runOutage(1, 0.3, /* isLive= */ true);
+    Result result = runOutage(1, 0.3, HIGH_COPY_COUNT, /* isLive= */ true);
 
     assertThat(result.unpublishedWindowCount()).isLessThanOrEqualTo(16);
     assertThat(result.outcomes()).isSubsetOf(ACKED, Outcome.SKIPPED);
   }
 
-  @Test
-  void keepsAllOwnersWhileTheLinksDropThreeTenthsOfThePackets() {
-    assertThat(runOutage(1, 0.3, /* isLive= */ false).minOwnerCount()).isEqualTo(NODE_COUNT);
+  @ParameterizedTest
+  @ValueSource(ints = {LOW_COPY_COUNT, HIGH_COPY_COUNT})
+  void keepsAllOwnersWhileTheLinksDropThreeTenthsOfThePackets(int copyCount) {
+    assertThat(runOutage(1, 0.3, copyCount, /* isLive= */ false).minOwnerCount()).isEqualTo(NODE_COUNT);
   }
 
   @Test
   void movesTheShardsOfAFailedNodeOnTimeWhileTheLinksAreCongested() {
-    PipelineCluster cluster = startBacklog(1, 0.3, /* isLive= */ false).cluster();
+    PipelineCluster cluster = startBacklog(1, 0.3, HIGH_COPY_COUNT, /* isLive= */ false).cluster();
     int shardCount = countOwnedShards(cluster);
     int ownerId = cluster.findPlainOwnerId();
     assertThat(cluster.getStatistics(ownerId).ownedShardCount())
@@ -81,8 +87,8 @@ class SaturatedSiteLinksTest {
   /** {@code minOwnerCount} covers the last minute. */
   private record Result(Set<Outcome> outcomes, long unpublishedWindowCount, long minOwnerCount) {}
 
-  private static void assertBacklogIsPublished(long seed, double dropProbability) {
-    Result result = runOutage(seed, dropProbability, /* isLive= */ false);
+  private static void assertBacklogIsPublished(long seed, double dropProbability, int copyCount) {
+    Result result = runOutage(seed, dropProbability, copyCount, /* isLive= */ false);
 
     assertThat(result.outcomes()).containsOnly(ACKED);
     assertThat(result.unpublishedWindowCount())
@@ -91,7 +97,7 @@ class SaturatedSiteLinksTest {
   }
 
   /** Runs until a minute after the outage. */
-  private static Deployment startBacklog(long seed, double dropProbability, boolean isLive) {
+  private static Deployment startBacklog(long seed, double dropProbability, int copyCount, boolean isLive) {
     PipelineCluster cluster =
         new PipelineCluster(
             new Simulation(seed), NODE_COUNT, 3, 256 << 20, PipelineCluster.RETENTION);
@@ -110,25 +116,25 @@ class SaturatedSiteLinksTest {
               sender.sender.setLiveWatermarkSource(
                   () -> getWindowStartMs(1) + cluster.simulation.getNowMs() - startMs));
     }
-    sendLiveWindows(cluster, senders, 0, OUTAGE_START_WINDOW);
+    sendLiveWindows(cluster, senders, copyCount, 0, OUTAGE_START_WINDOW);
     assertThat(countUnpublishedWindows(cluster, OUTAGE_START_WINDOW))
         .as("unpublished windows before the outage")
         .isLessThanOrEqualTo(2);
 
     IntStream.range(0, NODE_COUNT).forEach(id -> cluster.getMachine(id).kill());
-    sendLiveWindows(cluster, senders, OUTAGE_START_WINDOW, OUTAGE_END_WINDOW);
+    sendLiveWindows(cluster, senders, copyCount, OUTAGE_START_WINDOW, OUTAGE_END_WINDOW);
     IntStream.range(0, NODE_COUNT).forEach(cluster::startNode);
-    sendLiveWindows(cluster, senders, OUTAGE_END_WINDOW, END_WINDOW - 12);
+    sendLiveWindows(cluster, senders, copyCount, OUTAGE_END_WINDOW, END_WINDOW - 12);
     return new Deployment(cluster, senders);
   }
 
-  private static Result runOutage(long seed, double dropProbability, boolean isLive) {
-    Deployment deployment = startBacklog(seed, dropProbability, isLive);
+  private static Result runOutage(long seed, double dropProbability, int copyCount, boolean isLive) {
+    Deployment deployment = startBacklog(seed, dropProbability, copyCount, isLive);
     PipelineCluster cluster = deployment.cluster();
     List<TestSender> senders = deployment.senders();
     long minOwnerCount = NODE_COUNT;
     for (int window = END_WINDOW - 12; window < END_WINDOW; window++) {
-      sendLiveWindows(cluster, senders, window, window + 1);
+      sendLiveWindows(cluster, senders, copyCount, window, window + 1);
       minOwnerCount =
           Math.min(
               minOwnerCount,
@@ -145,7 +151,7 @@ class SaturatedSiteLinksTest {
   }
 
   private static void sendLiveWindows(
-      PipelineCluster cluster, List<TestSender> senders, int firstWindow, int endWindow) {
+      PipelineCluster cluster, List<TestSender> senders, int copyCount, int firstWindow, int endWindow) {
     for (int window = firstWindow; window < endWindow; window++) {
       for (int rack = 0; rack < RACK_COUNT; rack++) {
         FlowMessage message =
@@ -154,7 +160,7 @@ class SaturatedSiteLinksTest {
                 (long) window * RECORDS_PER_MESSAGE,
                 getWindowStartMs(window + 1) - 1_000,
                 RECORDS_PER_MESSAGE);
-        for (int copy = 0; copy < COPIES_PER_MESSAGE; copy++) {
+        for (int copy = 0; copy < copyCount; copy++) {
           senders.forEach(sender -> sender.addMessage(message));
         }
       }
