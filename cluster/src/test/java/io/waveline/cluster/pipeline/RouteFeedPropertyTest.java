@@ -25,9 +25,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +53,12 @@ final class RouteFeedPropertyTest {
 
   /** Further such seconds, for {@link #NAMED_SWITCHES} only. */
   private final BitSet lostNamedSeconds = new BitSet();
+
+  /**
+   * Further such seconds, for only one of two expired feeds: the first to return advances the
+   * watermark past them.
+   */
+  private final BitSet laterFeedLostSeconds = new BitSet();
 
   private Topology topology = TOPOLOGY;
 
@@ -174,8 +182,10 @@ final class RouteFeedPropertyTest {
     runSeconds(random.nextInt(5, 40));
     if (random.nextBoolean()) {
       new ClusterWrites(cluster).commit(new Command.ExpireRouteFeeds(model.getTimeMs(second - 3)));
-      // Of several expired feeds, the first to return takes the watermark to the present.
-      lostSeconds.set(firstSecond, topology.hasNamedRouteFeeds() ? second + 1 : second - 2);
+      lostSeconds.set(firstSecond, second - 2);
+      if (topology.hasNamedRouteFeeds()) {
+        laterFeedLostSeconds.set(second - 2, second + 1);
+      }
     }
     for (Feed feed : feeds) {
       if (random.nextBoolean()) {
@@ -251,21 +261,26 @@ final class RouteFeedPropertyTest {
       for (long offsetMs : new long[] {-999, -500, 0}) {
         long timeMs = model.getTimeMs(index) + offsetMs;
         Forwarding forwarding = history.getView(topology, timeMs, timeMs).getForwarding();
+        Set<String> unknownFeeds = new HashSet<>();
         for (String device : RouteFeedModel.DEVICES) {
           for (int rack : RouteFeedModel.DESTINATION_RACKS) {
             Optional<List<Integer>> actual = findNextHops(forwarding, device, rack, timeMs);
             boolean mayBeLost =
                 lostSeconds.get(index)
                     || (lostNamedSeconds.get(index) && NAMED_SWITCHES.contains(device));
-            if (actual.isPresent() || !mayBeLost) {
+            Optional<List<Integer>> expected = model.findNextHops(device, rack, timeMs);
+            if (actual.isEmpty() && expected.isPresent() && !mayBeLost && laterFeedLostSeconds.get(index)) {
+              unknownFeeds.add(NAMED_SWITCHES.contains(device) ? NAMED_FEED : "");
+            } else if (actual.isPresent() || !mayBeLost) {
               assertThat(actual)
                   .as(
                       "%s to rack %d at %d s %d ms; lost: %s",
                       device, rack, index, offsetMs, lostSeconds)
-                  .isEqualTo(model.findNextHops(device, rack, timeMs));
+                  .isEqualTo(expected);
             }
           }
         }
+        assertThat(unknownFeeds).as("feeds with unknown routes at %d s %d ms", index, offsetMs).hasSizeLessThan(2);
       }
     }
   }
