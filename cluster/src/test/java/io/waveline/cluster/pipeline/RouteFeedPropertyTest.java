@@ -269,7 +269,10 @@ final class RouteFeedPropertyTest {
                 lostSeconds.get(index)
                     || (lostNamedSeconds.get(index) && NAMED_SWITCHES.contains(device));
             Optional<List<Integer>> expected = model.findNextHops(device, rack, timeMs);
-            if (actual.isEmpty() && expected.isPresent() && !mayBeLost && laterFeedLostSeconds.get(index)) {
+            if (actual.isEmpty()
+                && expected.isPresent()
+                && !mayBeLost
+                && laterFeedLostSeconds.get(index)) {
               unknownFeeds.add(NAMED_SWITCHES.contains(device) ? NAMED_FEED : "");
             } else if (actual.isPresent() || !mayBeLost) {
               assertThat(actual)
@@ -280,7 +283,9 @@ final class RouteFeedPropertyTest {
             }
           }
         }
-        assertThat(unknownFeeds).as("feeds with unknown routes at %d s %d ms", index, offsetMs).hasSizeLessThan(2);
+        assertThat(unknownFeeds)
+            .as("feeds with unknown routes at %d s %d ms", index, offsetMs)
+            .hasSizeLessThan(2);
       }
     }
   }

@@ -56,7 +56,8 @@ class SaturatedSiteLinksTest {
   @ParameterizedTest
   @ValueSource(ints = {LOW_COPY_COUNT, HIGH_COPY_COUNT})
   void keepsAllOwnersWhileTheLinksDropThreeTenthsOfThePackets(int copyCount) {
-    assertThat(runOutage(1, 0.3, copyCount, /* isLive= */ false).minOwnerCount()).isEqualTo(NODE_COUNT);
+    assertThat(runOutage(1, 0.3, copyCount, /* isLive= */ false).minOwnerCount())
+        .isEqualTo(NODE_COUNT);
   }
 
   @Test
@@ -97,7 +98,8 @@ class SaturatedSiteLinksTest {
   }
 
   /** Runs until a minute after the outage. */
-  private static Deployment startBacklog(long seed, double dropProbability, int copyCount, boolean isLive) {
+  private static Deployment startBacklog(
+      long seed, double dropProbability, int copyCount, boolean isLive) {
     PipelineCluster cluster =
         new PipelineCluster(
             new Simulation(seed), NODE_COUNT, 3, 256 << 20, PipelineCluster.RETENTION);
@@ -128,7 +130,8 @@ class SaturatedSiteLinksTest {
     return new Deployment(cluster, senders);
   }
 
-  private static Result runOutage(long seed, double dropProbability, int copyCount, boolean isLive) {
+  private static Result runOutage(
+      long seed, double dropProbability, int copyCount, boolean isLive) {
     Deployment deployment = startBacklog(seed, dropProbability, copyCount, isLive);
     PipelineCluster cluster = deployment.cluster();
     List<TestSender> senders = deployment.senders();
@@ -151,7 +154,11 @@ class SaturatedSiteLinksTest {
   }
 
   private static void sendLiveWindows(
-      PipelineCluster cluster, List<TestSender> senders, int copyCount, int firstWindow, int endWindow) {
+      PipelineCluster cluster,
+      List<TestSender> senders,
+      int copyCount,
+      int firstWindow,
+      int endWindow) {
     for (int window = firstWindow; window < endWindow; window++) {
       for (int rack = 0; rack < RACK_COUNT; rack++) {
         FlowMessage message =
