@@ -20,9 +20,14 @@ record CounterTally(
     boolean hasReset) {
   static final int NO_ID = 0;
 
-  /** A higher number with an earlier time, and all that follow it, were sent before a reset. */
-  CounterTally merge(CounterTally other) {
-    if (other.startSequence - endSequence > 0 && (hasReset || other.lastSecond < lastSecond)) {
+  /**
+   * A higher number with an earlier time, and all that follow it, were sent before a reset. A
+   * delayed datagram has a later capture time too, so if {@code isUntimed}, the lower numbers must
+   * also be nearer to 0 than to the higher one.
+   */
+  CounterTally merge(CounterTally other, boolean isUntimed) {
+    long maxGap = isUntimed ? Integer.toUnsignedLong(startSequence) : 0;
+    if (other.startSequence - endSequence > maxGap && (hasReset || other.lastSecond < lastSecond)) {
       return new CounterTally(id, startSequence, endSequence, receivedUnits, lastSecond, true);
     }
     return new CounterTally(

@@ -53,8 +53,9 @@ final class SeparateCounters {
    * Advances the counters by one window.
    *
    * @param maxRate a gap of more units a second is a reset
+   * @param isUntimed whether a delayed datagram counts in a later window than its successors
    */
-  Gaps advanceCounters(Collection<CounterTally> tallies, double maxRate) {
+  Gaps advanceCounters(Collection<CounterTally> tallies, double maxRate, boolean isUntimed) {
     hadPositions = !positions.isEmpty();
     long leadingUnits = 0;
     long innerUnits = 0;
@@ -74,8 +75,16 @@ final class SeparateCounters {
         continuedCount++;
         gaplessCount += gap == 0 && previous.second < 0 ? 1 : 0;
       }
-      innerUnits +=
-          tally.countMissingUnits() <= maxRate * WINDOW_SECONDS ? tally.countMissingUnits() : 0;
+      long missingUnits = tally.countMissingUnits();
+      if (isUntimed
+          && previous != null
+          && gap < 0
+          && tally.endSequence() - previous.nextSequence > 0) {
+        // The numbers that follow a delayed datagram were counted or missed in the window before.
+        missingUnits = Math.max(0, missingUnits + gap + 1);
+        continuedCount++;
+      }
+      innerUnits += missingUnits <= maxRate * WINDOW_SECONDS ? missingUnits : 0;
     }
     while (positions.size() > (evidence > 0 ? MAX_COUNTER_COUNT : MAX_UNPROVEN_COUNTER_COUNT)) {
       positions

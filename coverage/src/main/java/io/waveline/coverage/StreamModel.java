@@ -106,7 +106,10 @@ final class StreamModel {
     SequenceRule rule = learnRule(tally);
     SequenceRule standardRule = tally.unit.standardRule;
     SeparateCounters.Gaps gaps =
-        counters.advanceCounters(tally.counters.values(), computeMaxRate(tally, standardRule));
+        counters.advanceCounters(
+            tally.counters.values(),
+            computeMaxRate(tally, standardRule),
+            tally.unit == SequenceUnit.UNTIMED_DATAGRAMS);
     boolean hasSeparateCounters = learnNumbering(tally, gaps);
     rule = hasSeparateCounters ? standardRule : rule;
     MissingUnits missing =

@@ -108,7 +108,10 @@ public final class StreamTally {
   }
 
   private void addCounter(CounterTally counter) {
-    counters.merge(counter.id(), counter, CounterTally::merge);
+    counters.merge(
+        counter.id(),
+        counter,
+        (earlier, later) -> earlier.merge(later, unit == SequenceUnit.UNTIMED_DATAGRAMS));
   }
 
   public void addDroppedSamples(int sampleCount) {
