@@ -283,6 +283,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Removing a live member lost the records of failed ones](bugs/removal-of-last-holder.md)
 - [A removal lost fragments while new disks waited](bugs/removal-while-new-disks-wait.md)
 - [Renaming a device discarded its baselines](bugs/renamed-device.md)
+- [Reordered sFlow of two agents lowered coverage](bugs/reordered-sflow-of-two-agents.md)
 - [A repeated route POST brought back a replaced route](bugs/repeated-route-request.md)
 - [A repaired link's advisory stayed open, and the next fault got no event](bugs/repeated-slowdown.md)
 - [After the upgrade from 236a423, repeated route lines replaced newer ones](bugs/repeats-after-first-release.md)
@@ -299,9 +300,11 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Retries to a rack without power counted as its lost records](bugs/retries-counted-as-lost-records.md)
 - [A switch that returned to the inventory had its former derived routes](bugs/returning-switch-keeps-routes.md)
 - [Review of the tests replaced since a09a53a7](bugs/review-of-replaced-tests.md)
+- [Tests that became weaker after the module move](bugs/review-of-tests-after-the-module-move.md)
 - [The third site kept all shards after a cut had healed (cluster 26)](bugs/roles-after-a-healed-cut.md)
 - [A localizer that is slow from its start, and continual restarts](bugs/roles-and-timeouts.md)
 - [Cluster 6 and 7: a rollback without a witness goes unnoticed](bugs/rollback-without-witness.md)
+- [A switch that moves between route feeds has the wrong unknown spans](bugs/route-feed-move.md)
 - [Wrong routes from guesses about the feed](bugs/route-feed.md)
 - [Route feeds](bugs/route-feeds.md)
 - [Malformed route input was misread or got the wrong error](bugs/route-request-errors.md)

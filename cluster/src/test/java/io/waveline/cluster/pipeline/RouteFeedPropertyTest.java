@@ -32,6 +32,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * the routes since a backup, and are never wrong. The property {@code routeFeedSeeds} runs more
  * seeds.
  */
+@Tag("integration")
 final class RouteFeedPropertyTest {
   private static final int SECOND_COUNT = 200;
 

@@ -14,11 +14,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three sites of three analyzers and one sender, after an outage of all analyzers. */
+@Tag("integration")
 class SaturatedSiteLinksTest {
   private static final int NODE_COUNT = 9;
   private static final int OUTAGE_START_WINDOW = 4;
