@@ -26,6 +26,8 @@ final class RedundantCablesTest {
     "2, -1, h7-1, Host h7 would keep 1 of its 2 links",
     "2, 1, h7-0, Host h7 would keep 1 of its 2 links",
     "2, 1, h7-1, Host h7 would keep 1 of its 2 links",
+    "1, -1, h7-1, Host h7 would keep 1 of its 2 links",
+    "1, -1, t2-s1-1, The bundle would keep 1 of its 2 links",
     "2, -1, t3-s0-0, The bundle would keep 1 of its 2 links"
   })
   void namesTheSlowCableAndNoSibling(
@@ -38,7 +40,7 @@ final class RedundantCablesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, h7-1 up", "2, h7-1", "2, h7-0 up"})
+  @CsvSource({"1, h7-0", "1, h7-1 up", "2, h7-1", "2, h7-0 up"})
   void namesABlackholeWhoseOwnFlowsAreNeverMetered(int leavesPerRack, String blockedLink) {
     RedundantFabric fabric =
         new RedundantFabric(leavesPerRack)
@@ -97,7 +99,7 @@ final class RedundantCablesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, h7-0", "1, t2-s1-1"})
+  @CsvSource({"1, h7-0", "2, h7-0", "1, t2-s1-1"})
   void maintenanceOfACableRaisesNothingOnItsSibling(int leavesPerRack, String link) {
     RedundantFabric fabric =
         new RedundantFabric(leavesPerRack).runWindows(HEALTHY_WINDOWS, HEALTHY);
@@ -110,7 +112,7 @@ final class RedundantCablesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, -1", "2, -1", "2, 1"})
+  @CsvSource({"1, -1", "2, -1", "2, 0", "2, 1"})
   void aHealthyFabricHasNoInputProblem(int leavesPerRack, int activeCable) {
     RedundantFabric fabric = new RedundantFabric(leavesPerRack);
     fabric.activeCable = activeCable;
