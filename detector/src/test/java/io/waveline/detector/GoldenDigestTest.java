@@ -31,7 +31,9 @@ class GoldenDigestTest {
           8,
           "d009d05e74ed23d40ddb51ab097ce968",
           9,
-          "cbcf109aeb70fdf1c0201ea5b92a620c");
+          "cbcf109aeb70fdf1c0201ea5b92a620c",
+          10,
+          "c5a6f56353ddc724d808083984d91a48");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;

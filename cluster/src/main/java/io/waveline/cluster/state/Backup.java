@@ -12,6 +12,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -58,9 +59,11 @@ public final class Backup {
     if (!state.hasTopology()) {
       throw new InvalidInputException("the cluster has no topology");
     }
-    return Topology.decode(
-        Compression.decompress(
-            blobs.fetchBlob(state.getTopologyHash(state.getNextWindowStartMs()))));
+    return fetchTopology(state.getTopologyHash(state.getNextWindowStartMs()), blobs);
+  }
+
+  private static Topology fetchTopology(ContentHash hash, BlobSource blobs) throws IOException {
+    return Topology.decode(Compression.decompress(blobs.fetchBlob(hash)));
   }
 
   /** Returns the routing history of {@code snapshot}. */
@@ -75,11 +78,18 @@ public final class Backup {
                 Compression.decompress(blobs.fetchBlob(routes.getSnapshots().getLast().hash())));
     long index = routes.getFirstEntryIndex();
     for (RouteLog.Entry entry : routes.getEntries()) {
+      List<Topology> topologies =
+          entry.payload() instanceof RoutePayload.AssignFeeds assign
+              ? List.of(
+                  fetchTopology(assign.previousTopologyHash(), blobs),
+                  fetchTopology(assign.topologyHash(), blobs))
+              : List.of();
       entry.applyTo(
           history,
           entry.payload() instanceof RoutePayload.Stored stored
               ? RouteBatch.decode(blobs.fetchBlob(stored.hash()))
               : null,
+          topologies,
           index++ < routes.getVersion1EntryCount());
     }
     history.advanceWatermark(routes.getWatermarkMs());

@@ -47,12 +47,14 @@ public final class ClusterState {
   private static final int MIN_VERSION_WITH_MUTE_EXTENSION = 5;
 
   private static final int MIN_VERSION_WITH_CONFIRMED_ALARMS = 8;
+  private static final int MIN_VERSION_WITH_FEED_ASSIGNMENTS = 10;
 
   private final List<Runnable> listeners = new ArrayList<>();
   private final Timeline<ContentHash> topologies = new Timeline<>();
   private final Timeline<AnalysisSettings> settings = new Timeline<>();
   private final Timeline<Integer> analysisVersions = new Timeline<>();
-  private final RouteLog routes = new RouteLog();
+  private final RouteLog routes =
+      new RouteLog(() -> getActiveAnalysisVersion() >= MIN_VERSION_WITH_FEED_ASSIGNMENTS);
   private final SortedSet<String> senders = new TreeSet<>();
   private final SortedMap<String, Long> deliveryCursors = new TreeMap<>();
   private final PagedLog<CommittedWindow> windows =
@@ -322,11 +324,7 @@ public final class ClusterState {
   SequencedSet<ContentHash> getRetainedBlobs() {
     SequencedSet<ContentHash> hashes = new LinkedHashSet<>(getUpcomingTopologies().values());
     routes.getSnapshots().reversed().forEach(snapshot -> hashes.add(snapshot.hash()));
-    for (RouteLog.Entry entry : routes.getEntries()) {
-      if (entry.payload() instanceof RoutePayload.Stored stored) {
-        hashes.add(stored.hash());
-      }
-    }
+    routes.getEntries().forEach(entry -> hashes.addAll(entry.payload().listBlobs()));
     List<CommittedWindow> recent =
         windows.copyTail(windows.getTailIndex(), windows.getEndIndex()).reversed();
     recent.stream()
@@ -354,8 +352,7 @@ public final class ClusterState {
           !hasTopology()
               && topologies.setValue(NO_WINDOW, initialize.topologyHash())
               && settings.setValue(NO_WINDOW, initialize.settings());
-      case Command.SetTopology change ->
-          setVersion(topologies, change.fromMs(), change.topologyHash());
+      case Command.SetTopology change -> setTopology(change);
       case Command.SetSettings change -> setVersion(settings, change.fromMs(), change.settings());
       case Command.ChangeAtRevision conditional -> applyAtRevision(conditional);
       case Command.AppendRoutes append -> {
@@ -525,6 +522,14 @@ public final class ClusterState {
 
   private long getEffectiveMs(long fromMs) {
     return fromMs <= getNextWindowStartMs() ? getNextWindowStartMs() : Windows.getStartMs(fromMs);
+  }
+
+  private boolean setTopology(Command.SetTopology change) {
+    if (hasTopology() && !isInEffect(change)) {
+      long fromMs = getEffectiveMs(change.fromMs());
+      routes.assignFeeds(getTopologyHash(fromMs), change.topologyHash(), fromMs);
+    }
+    return setVersion(topologies, change.fromMs(), change.topologyHash());
   }
 
   private <T> boolean setVersion(Timeline<T> timeline, long fromMs, T value) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
+import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RegionSet;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
@@ -18,6 +19,8 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +39,10 @@ public final class RouteLog {
   /** Version 3 adds {@link #feedRegions}. */
   private static final long VERSION_3_MARKER = Long.MIN_VALUE + 3;
 
-  /** Version 4 adds {@link #expiredFeeds}, {@link #writers} and {@link #retainedFromMs}. */
+  /**
+   * Version 4 adds {@link #expiredFeeds}, {@link #writers}, {@link #retainedFromMs} and {@link
+   * Entry#writerFeeds}.
+   */
   private static final long VERSION_4_MARKER = Long.MIN_VALUE + 4;
 
   /**
@@ -67,7 +73,12 @@ public final class RouteLog {
   private long version1EntryCount;
   private long generation;
 
-  RouteLog() {}
+  private final BooleanSupplier isTrackingFeeds;
+
+  /** {@code isTrackingFeeds} is false while the log entries of earlier releases are applied. */
+  RouteLog(BooleanSupplier isTrackingFeeds) {
+    this.isTrackingFeeds = isTrackingFeeds;
+  }
 
   /**
    * An encoded routing history. It serves the windows from {@code fromWindowMs} up to {@code
@@ -85,10 +96,24 @@ public final class RouteLog {
     }
   }
 
-  /** A batch, whose updates take effect after {@code previousWatermarkMs}. */
-  record Entry(long previousWatermarkMs, RoutePayload payload) {
-    /** {@code storedBatch} is the content of a {@link RoutePayload.Stored}, and otherwise null. */
-    void applyTo(RoutingHistory history, @Nullable RouteBatch storedBatch, boolean isVersion1) {
+  /**
+   * A batch, whose updates take effect after {@code previousWatermarkMs}.
+   *
+   * @param writerFeeds the feeds of the batch's writer; null in entries of earlier releases
+   */
+  record Entry(long previousWatermarkMs, RoutePayload payload, @Nullable RegionSet writerFeeds) {
+    Entry(long previousWatermarkMs, RoutePayload payload) {
+      this(previousWatermarkMs, payload, null);
+    }
+
+    /**
+     * {@code storedBatch} and {@code topologies} are the content of {@link RoutePayload#listBlobs}.
+     */
+    void applyTo(
+        RoutingHistory history,
+        @Nullable RouteBatch storedBatch,
+        List<Topology> topologies,
+        boolean isVersion1) {
       history.advanceWatermark(previousWatermarkMs);
       switch (payload) {
         case RoutePayload.Stored _ -> addBatch(history, requireNonNull(storedBatch), isVersion1);
@@ -100,6 +125,12 @@ public final class RouteLog {
         case RoutePayload.Restore _ -> history.markRestored();
         case RoutePayload.Expiry expiry ->
             history.setFeedExpired(expiry.regions(), expiry.fromMs(), expiry.isExpired());
+        case RoutePayload.AssignFeeds assign ->
+            history.assignFeeds(
+                topologies.getFirst(),
+                topologies.getLast(),
+                assign.fromMs(),
+                assign.hasRegionalFeeds());
         case RoutePayload.Empty _ -> {}
       }
     }
@@ -109,6 +140,9 @@ public final class RouteLog {
           isVersion1
               ? batch.selectUpdates(timeMs -> timeMs > previousWatermarkMs, batch.getWatermarkMs())
               : batch);
+      if (writerFeeds != null) {
+        history.recordWriter(batch, writerFeeds);
+      }
     }
   }
 
@@ -207,12 +241,14 @@ public final class RouteLog {
   }
 
   void append(Command.AppendRoutes command) {
+    RegionSet regions = RegionSet.ofFeed(command.regions());
     if (!(command.payload() instanceof RoutePayload.Empty)) {
-      entries.add(new Entry(watermarkMs, command.payload()));
+      entries.add(
+          new Entry(
+              watermarkMs, command.payload(), isTrackingFeeds.getAsBoolean() ? regions : null));
     }
     feedRegions.addAll(command.regions());
     feedRegions.addAll(command.fabricRegions());
-    RegionSet regions = RegionSet.ofFeed(command.regions());
     if (command.watermarkMs() + MAX_RETURN_LAG_MS >= watermarkMs) {
       awaitFeeds(regions);
     } else {
@@ -314,6 +350,16 @@ public final class RouteLog {
     return true;
   }
 
+  void assignFeeds(ContentHash previousTopologyHash, ContentHash topologyHash, long fromMs) {
+    if (isTrackingFeeds.getAsBoolean()) {
+      entries.add(
+          new Entry(
+              watermarkMs,
+              new RoutePayload.AssignFeeds(
+                  previousTopologyHash, topologyHash, fromMs, !feedRegions.isEmpty())));
+    }
+  }
+
   void markRestored() {
     writers.fenceAll();
     entries.add(new Entry(watermarkMs, new RoutePayload.Restore()));
@@ -372,8 +418,10 @@ public final class RouteLog {
         .writeList(snapshots, Snapshot::writeTo)
         .writeList(
             entries,
-            (entry, output) ->
-                entry.payload().writeTo(output.writeLong(entry.previousWatermarkMs())));
+            (entry, output) -> {
+              entry.payload().writeTo(output.writeLong(entry.previousWatermarkMs()));
+              output.writeList(Stream.ofNullable(entry.writerFeeds()).toList(), RegionSet::writeTo);
+            });
   }
 
   void restoreFrom(BinaryReader reader) {
@@ -402,7 +450,15 @@ public final class RouteLog {
       watermarkMs = reader.readLong();
     }
     snapshots = reader.readList(Snapshot::readFrom);
-    entries = reader.readList(input -> new Entry(input.readLong(), RoutePayload.readFrom(input)));
+    entries =
+        reader.readList(
+            input ->
+                new Entry(
+                    input.readLong(),
+                    RoutePayload.readFrom(input),
+                    isVersion4
+                        ? input.readList(RegionSet::readFrom).stream().findFirst().orElse(null)
+                        : null));
     if (isVersion1) {
       version1EntryCount = getEntryCount();
     }

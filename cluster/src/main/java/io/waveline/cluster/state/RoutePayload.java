@@ -5,6 +5,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.forwarding.RegionSet;
+import java.util.List;
 
 /** Where the control log keeps an encoded route batch. */
 public sealed interface RoutePayload {
@@ -31,6 +32,23 @@ public sealed interface RoutePayload {
   /** No batch: the feed of {@code regions} expires at {@code fromMs}, or is awaited again. */
   record Expiry(RegionSet regions, long fromMs, boolean isExpired) implements RoutePayload {}
 
+  /** No batch: see {@link io.waveline.fabric.forwarding.RoutingHistory#assignFeeds}. */
+  record AssignFeeds(
+      ContentHash previousTopologyHash,
+      ContentHash topologyHash,
+      long fromMs,
+      boolean hasRegionalFeeds)
+      implements RoutePayload {}
+
+  /** Returns the blobs that are needed to apply this payload. */
+  default List<ContentHash> listBlobs() {
+    return switch (this) {
+      case Stored stored -> List.of(stored.hash());
+      case AssignFeeds assign -> List.of(assign.previousTopologyHash(), assign.topologyHash());
+      default -> List.of();
+    };
+  }
+
   default void writeTo(BinaryWriter writer) {
     switch (this) {
       case Empty _ -> writer.writeByte(0);
@@ -41,6 +59,11 @@ public sealed interface RoutePayload {
       case Expiry expiry -> {
         expiry.regions().writeTo(writer.writeByte(6));
         writer.writeLong(expiry.fromMs()).writeBoolean(expiry.isExpired());
+      }
+      case AssignFeeds assign -> {
+        assign.previousTopologyHash().writeTo(writer.writeByte(7));
+        assign.topologyHash().writeTo(writer);
+        writer.writeLong(assign.fromMs()).writeBoolean(assign.hasRegionalFeeds());
       }
       case Restore _ -> writer.writeByte(4);
       case Rewind rewind -> writer.writeByte(3).writeLong(rewind.timeMs());
@@ -57,6 +80,12 @@ public sealed interface RoutePayload {
       case 4 -> new Restore();
       case 5 -> new MoveUpdates(reader.readLong(), reader.readLong());
       case 6 -> new Expiry(RegionSet.readFrom(reader), reader.readLong(), reader.readBoolean());
+      case 7 ->
+          new AssignFeeds(
+              ContentHash.readFrom(reader),
+              ContentHash.readFrom(reader),
+              reader.readLong(),
+              reader.readBoolean());
       default -> throw new InvalidInputException("unknown route payload kind " + kind);
     };
   }

@@ -273,14 +273,26 @@ public final class RoutingReplica {
                   .takeWhile(entry -> entry.payload() instanceof RoutePayload.Inline)
                   .toList(),
               null);
-      default ->
-          runJob(
-              () -> {
-                first.applyTo(history, null, /* isVersion1= */ false);
-                return history.getWatermarkMs();
-              },
-              watermarkMs -> recordApplied(1, watermarkMs));
+      case RoutePayload.AssignFeeds assign ->
+          loadBlob(
+              topologies,
+              assign.previousTopologyHash(),
+              previous ->
+                  loadBlob(
+                      topologies,
+                      assign.topologyHash(),
+                      topology -> applyEntry(first, List.of(previous, topology))));
+      default -> applyEntry(first, List.of());
     }
+  }
+
+  private void applyEntry(RouteLog.Entry entry, List<Topology> entryTopologies) {
+    runJob(
+        () -> {
+          entry.applyTo(history, null, entryTopologies, /* isVersion1= */ false);
+          return history.getWatermarkMs();
+        },
+        watermarkMs -> recordApplied(1, watermarkMs));
   }
 
   private void applyBatches(List<RouteLog.Entry> entries, @Nullable RouteBatch storedBatch) {
@@ -289,7 +301,7 @@ public final class RoutingReplica {
     runJob(
         () -> {
           for (int index = 0; index < entries.size(); index++) {
-            entries.get(index).applyTo(history, storedBatch, index < version1Count);
+            entries.get(index).applyTo(history, storedBatch, List.of(), index < version1Count);
           }
           history.discardBefore(retainedFromMs);
           return history.getWatermarkMs();

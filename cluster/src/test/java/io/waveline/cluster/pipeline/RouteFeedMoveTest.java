@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.HistoryExport;
 import io.waveline.fabric.forwarding.RoutingHistory;
@@ -29,7 +28,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The unknown spans of the spine when a topology moves it to a feed that has not stated it. */
 final class RouteFeedMoveTest {
-  private static final String BUG_ID = "route-feed-move";
   private static final String SOURCE_FEED = "source";
   private static final String TARGET_FEED = "";
 
@@ -62,7 +60,6 @@ final class RouteFeedMoveTest {
   }
 
   @Test
-  @ExpectedFailure(bug = BUG_ID, message = "spine is unknown")
   void switchThatLeavesAnExpiredFeedStaysUnknown() {
     expireFeed(SOURCE_FEED);
     publishWindow(0);
@@ -73,7 +70,6 @@ final class RouteFeedMoveTest {
   }
 
   @Test
-  @ExpectedFailure(bug = BUG_ID, message = "spine is unknown")
   void watermarkOfTheTargetFeedDoesNotConfirmRoutesOfTheSourceFeed() {
     advanceWatermarks(getWindowStartMs(2));
     publishWindow(0);
@@ -87,7 +83,6 @@ final class RouteFeedMoveTest {
 
   @ParameterizedTest
   @ValueSource(strings = {SOURCE_FEED, TARGET_FEED})
-  @ExpectedFailure(bug = BUG_ID, message = "digest of the exported routes")
   void exportReproducesAWindowPublishedBeforeTheMove(String expiredFeed) throws IOException {
     expireFeed(expiredFeed);
     RoutingView view = publishWindow(0);
@@ -97,9 +92,86 @@ final class RouteFeedMoveTest {
     assertExportReproduces(view);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {SOURCE_FEED, TARGET_FEED})
+  void onlyRoutesOfTheTargetFeedEndTheUnknownSpan(String feed) throws IOException {
+    advanceWatermarks(getWindowStartMs(2));
+    publishWindow(0);
+    moveSpine();
+
+    submitRoutes(feed, TestFabric.createRoutes(getWindowStartMs(3)), getWindowStartMs(3));
+    advanceWatermarks(getWindowStartMs(5));
+
+    assertThat(isSpineUnknownAt(getWindowStartMs(2))).isFalse();
+    assertThat(isSpineUnknownAt(getWindowStartMs(3) - 1)).isTrue();
+    assertThat(isSpineUnknownAt(getWindowStartMs(3))).isEqualTo(feed.equals(SOURCE_FEED));
+    publishWindow(1);
+    assertExportReproduces(publishWindow(2));
+  }
+
+  @Test
+  void switchStaysKnownIfItsWriterHasBothFeeds() throws IOException {
+    RouteBatch tables =
+        RouteBatch.of(TestFabric.createRoutes(getWindowStartMs(0)), getWindowStartMs(2));
+    writes.submitRoutes(0, tables, /* isFutureDataset= */ false, SOURCE_FEED, TARGET_FEED);
+    publishWindow(0);
+
+    moveSpine();
+    advanceWatermarks(getWindowStartMs(4));
+
+    assertThat(isSpineUnknownAt(getWindowStartMs(3))).isFalse();
+  }
+
+  @Test
+  void scheduledMoveStartsAtItsWindowUnlessItIsReplaced() throws IOException {
+    Topology original = topology;
+    moveSpine(getWindowStartMs(3));
+    writes.setTopology(original, Command.NEXT_WINDOW);
+    moveSpine(getWindowStartMs(5));
+    advanceWatermarks(getWindowStartMs(6));
+
+    assertThat(isSpineUnknownAt(getWindowStartMs(5) - 1)).isFalse();
+    assertThat(isSpineUnknownAt(getWindowStartMs(5))).isTrue();
+  }
+
+  @Test
+  void targetFeedMayStateTheSwitchBeforeAScheduledMove() throws IOException {
+    moveSpine(getWindowStartMs(3));
+    submitRoutes(TARGET_FEED, TestFabric.createRoutes(getWindowStartMs(1)), getWindowStartMs(1));
+    submitRoutes(SOURCE_FEED, TestFabric.createRoutes(getWindowStartMs(2)), getWindowStartMs(2));
+    advanceWatermarks(getWindowStartMs(4));
+
+    assertThat(isSpineUnknownAt(getWindowStartMs(3))).isFalse();
+  }
+
+  @Test
+  void formerFeedMustStateAReturningSwitchAgain() throws IOException {
+    Topology original = topology;
+    advanceWatermarks(getWindowStartMs(2));
+    publishWindow(0);
+    moveSpine();
+    submitRoutes(TARGET_FEED, TestFabric.createRoutes(getWindowStartMs(3)), getWindowStartMs(3));
+    submitRoutes(SOURCE_FEED, TestFabric.createRoutes(getWindowStartMs(3)), getWindowStartMs(3));
+
+    writes.setTopology(original, Command.NEXT_WINDOW);
+    advanceWatermarks(getWindowStartMs(5));
+
+    assertThat(isSpineUnknownAt(getWindowStartMs(4))).isTrue();
+  }
+
+  /** Reads the history through its encoding, as a restarted node does. */
+  private boolean isSpineUnknownAt(long timeMs) throws IOException {
+    RoutingHistory history = RoutingHistory.decode(TestBackups.loadRoutes(cluster).encode());
+    return isSpineUnknown(history.getView(topology, timeMs, timeMs));
+  }
+
   private void moveSpine() {
+    moveSpine(Command.NEXT_WINDOW);
+  }
+
+  private void moveSpine(long fromMs) {
     topology = TestFabric.assignRouteFeed(SOURCE_FEED, List.of("t0"));
-    writes.setTopology(topology, Command.NEXT_WINDOW);
+    writes.setTopology(topology, fromMs);
   }
 
   private void expireFeed(String feed) {

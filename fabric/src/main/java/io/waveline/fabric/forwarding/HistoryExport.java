@@ -36,9 +36,9 @@ public final class HistoryExport {
       return;
     }
     for (int device = 0; device < topology.getSwitchCount(); device++) {
+      RouteSlot slot = history.getSlot(topology.getDeviceName(device));
       export.addSwitch(
-          history.getSlot(topology.getDeviceName(device)),
-          history.getOutageSpans(topology.getDevice(device).routeFeed()));
+          slot, history.findUnknownSpans(slot, topology.getDevice(device).routeFeed()));
     }
     for (Map.Entry<Long, List<Lines>> entry : export.linesByTimeMs.entrySet()) {
       for (Lines lines : entry.getValue()) {
@@ -49,7 +49,7 @@ public final class HistoryExport {
     writer.writeWatermark(export.toMs);
   }
 
-  private void addSwitch(RouteSlot slot, TimeSpans outageSpans) {
+  private void addSwitch(RouteSlot slot, TimeSpans allUnknownSpans) {
     DeviceRoutes routes = slot.routes.sliceRoutes(fromMs, toMs);
     IntStream.range(0, routes.size())
         .forEach(
@@ -58,7 +58,7 @@ public final class HistoryExport {
               addLines(
                   timeMs, writer -> writer.writeUpdate(createUpdate(slot, routes, row, timeMs)));
             });
-    TimeSpans unknownSpans = slot.unknownSpans.union(outageSpans).slice(fromMs, toMs);
+    TimeSpans unknownSpans = allUnknownSpans.slice(fromMs, toMs);
     TimeSpans verifiedSpans = slot.verifiedSpans.slice(fromMs, toMs);
     LongStream.concat(unknownSpans.streamBounds(), verifiedSpans.streamBounds())
         .map(timeMs -> Math.max(fromMs, timeMs))

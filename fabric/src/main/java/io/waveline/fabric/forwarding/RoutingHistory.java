@@ -29,6 +29,7 @@ public final class RoutingHistory {
   private final List<RouteSlot> slots = new ArrayList<>();
   private final StatedRoutes stated = new StatedRoutes(this::recordChanges);
   private final FeedOutages outages = new FeedOutages();
+  private final FeedAssignments assignments = new FeedAssignments();
   private final RecentRequests recentRequests = new RecentRequests();
   private long maxHeapBytes;
   private long retainedFromMs = Long.MIN_VALUE;
@@ -64,6 +65,7 @@ public final class RoutingHistory {
     } else {
       history.stated.restoreFrom(reader);
       history.outages.restoreFrom(reader);
+      history.assignments.restoreFrom(reader);
       for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
         history.getSlot(reader.readString()).replaceSpans(_ -> TimeSpans.readFrom(reader));
       }
@@ -99,6 +101,7 @@ public final class RoutingHistory {
     writeRoutes(writer);
     stated.writeTo(writer);
     outages.writeTo(writer);
+    assignments.writeTo(writer);
     writer.writeList(
         slots.stream()
             .filter(slot -> !slot.unknownSpans.isEmpty() || !slot.verifiedSpans.isEmpty())
@@ -154,6 +157,24 @@ public final class RoutingHistory {
     outages.setExpired(regions, Math.max(fromMs, getWatermarkMs() + 1), isExpired);
   }
 
+  /**
+   * Gives the switches the route feeds of {@code topology} from {@code fromMs}, or from after the
+   * watermark if that is later. The routes of one that changes its feed are unknown until a writer
+   * of the new feed has stated them.
+   *
+   * @param hasRegionalFeeds false if all routes so far are of a feed of the whole fabric
+   */
+  public void assignFeeds(
+      Topology previous, Topology topology, long fromMs, boolean hasRegionalFeeds) {
+    assignments.assignFeeds(
+        previous, topology, Math.max(fromMs, getWatermarkMs() + 1), hasRegionalFeeds);
+  }
+
+  /** Records that the writer of {@code writerFeeds} has sent {@code batch}. */
+  public void recordWriter(RouteBatch batch, RegionSet writerFeeds) {
+    assignments.recordStatements(batch.getColumns(), writerFeeds, getWatermarkMs());
+  }
+
   /** Marks all routes as those of a backup; see {@link RouteUpdate.Kind#RESET}. */
   public void markRestored() {
     long watermarkMs = getWatermarkMs();
@@ -182,6 +203,7 @@ public final class RoutingHistory {
       slot.verifiedSpans = sourceSlot.verifiedSpans;
     }
     outages.copyFrom(source.outages);
+    assignments.copySpansFrom(source.assignments);
     stated.rewindWatermark(source.getWatermarkMs());
     retainedFromMs = source.retainedFromMs;
   }
@@ -191,6 +213,7 @@ public final class RoutingHistory {
    * further update replaces them.
    */
   public void rewindWatermark(long timeMs) {
+    assignments.limitTimes(timeMs + 1, getWatermarkMs());
     stated.rewindWatermark(timeMs);
     recentRequests.clear();
     for (RouteSlot slot : slots) {
@@ -204,6 +227,7 @@ public final class RoutingHistory {
   /** Dates the updates after {@code limitMs}, which is after the watermark, at {@code timeMs}. */
   public void moveFutureUpdates(long limitMs, long timeMs) {
     stated.pendingUpdates.moveUpdates(limitMs, timeMs);
+    assignments.moveStatements(limitMs, timeMs);
   }
 
   /** Returns {@link Long#MIN_VALUE} before the first batch. */
@@ -221,6 +245,7 @@ public final class RoutingHistory {
         slot.replaceSpans(spans -> spans.slice(boundMs, Long.MAX_VALUE));
       }
       outages.discardBefore(boundMs);
+      assignments.discardBefore(boundMs);
     }
   }
 
@@ -298,7 +323,7 @@ public final class RoutingHistory {
               .formatted(fromMs, toMs, retainedFromMs, getWatermarkMs()));
     }
     if (compiler == null || !compiler.getTopology().equals(topology)) {
-      compiler = new ViewCompiler(topology, this::getSlot, outages);
+      compiler = new ViewCompiler(topology, this::getSlot, this::findUnknownSpans);
     }
     return compiler.compileView(fromMs, toMs);
   }
@@ -312,8 +337,10 @@ public final class RoutingHistory {
     changes.applyFlagsTo(slot);
   }
 
-  TimeSpans getOutageSpans(String region) {
-    return outages.getSpans(region);
+  /** {@code feed} is the switch's route feed in any topology that has it. */
+  TimeSpans findUnknownSpans(RouteSlot slot, String feed) {
+    return slot.unknownSpans.union(
+        assignments.findUnconfirmedSpans(slot.deviceName, feed, outages));
   }
 
   RouteSlot getSlot(String deviceName) {

@@ -60,6 +60,14 @@ final class TimeSpans {
             : LongStream.concat(earlierBounds, LongStream.of(timeMs)));
   }
 
+  /** Returns these spans before {@code timeMs}, and from then on those of {@code other}. */
+  TimeSpans replaceFrom(long timeMs, TimeSpans other) {
+    return of(
+        LongStream.concat(
+            setFrom(timeMs, other.contains(timeMs)).streamBounds(),
+            other.streamBounds().filter(boundMs -> boundMs > timeMs)));
+  }
+
   /** Moves the bounds after {@code maxTimeMs} to that time. */
   TimeSpans limitTimes(long maxTimeMs) {
     return setFrom(maxTimeMs, contains(Long.MAX_VALUE));

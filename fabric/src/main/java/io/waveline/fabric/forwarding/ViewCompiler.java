@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -22,7 +23,7 @@ final class ViewCompiler {
   private static final long MIN_GARBAGE_BYTES = 1 << 20;
 
   private final Topology topology;
-  private final FeedOutages outages;
+  private final BiFunction<RouteSlot, String, TimeSpans> findUnknownSpans;
   private final String[] regions;
   private final CompiledSwitch[] switches;
   private final boolean hasCrc32Switch;
@@ -51,9 +52,12 @@ final class ViewCompiler {
     }
   }
 
-  ViewCompiler(Topology topology, Function<String, RouteSlot> getSlot, FeedOutages outages) {
+  ViewCompiler(
+      Topology topology,
+      Function<String, RouteSlot> getSlot,
+      BiFunction<RouteSlot, String, TimeSpans> findUnknownSpans) {
     this.topology = topology;
-    this.outages = outages;
+    this.findUnknownSpans = findUnknownSpans;
     regions = new String[topology.getSwitchCount()];
     switches = new CompiledSwitch[topology.getSwitchCount()];
     boolean hasCrc32 = false;
@@ -118,7 +122,7 @@ final class ViewCompiler {
       long fromVersion = routes.findVersion(fromMs);
       long toVersion = routes.findVersion(toMs);
       TimeSpans unknownSpans =
-          compiled.slot.unknownSpans.union(outages.getSpans(regions[device])).slice(fromMs, toMs);
+          findUnknownSpans.apply(compiled.slot, regions[device]).slice(fromMs, toMs);
       long unknownSpansDigest = unknownSpans.mixIntoDigest(0);
       if (!routes.equals(compiled.routes)
           || unknownSpansDigest != compiled.unknownSpansDigest
