@@ -427,7 +427,7 @@ public final class Detector {
       lifecycle.getAdvisedLinks().stream()
           .filter(lifecycle::keepsBaseline)
           .forEach(learned.frozenLinks()::set);
-      learnLinks(observation, learned);
+      learnLinks(observation, learned, inference.freezer().findDriftingLinks());
       state
           .watchlist()
           .retainSlowHosts(state.references(), state.baselines(), lifecycle.getAdvisedLinks());
@@ -449,7 +449,7 @@ public final class Detector {
   /**
    * A drained link keeps its baseline for its return, and begins one with its first scored flows.
    */
-  private void learnLinks(Observation observation, LearnedWindow learned) {
+  private void learnLinks(Observation observation, LearnedWindow learned, BitSet driftingLinks) {
     BitSet frozenLinks = learned.frozenLinks();
     observation.listUnobservedLinks().forEach(frozenLinks::set);
 
@@ -475,6 +475,10 @@ public final class Detector {
         .watchlist()
         .audits
         .startAudits(context.topology(), context.getEndMs(), learned, state.references());
+    BitSet frozenHostLinks = (BitSet) frozenLinks.clone();
+    frozenHostLinks.andNot(driftingLinks);
+    frozenHostLinks.or(restoredLinks);
+    MultihomedHosts.addSiblings(context.topology(), frozenHostLinks);
     state
         .hosts()
         .learnWindow(
@@ -482,7 +486,7 @@ public final class Detector {
             observation.counts(),
             model,
             state.baselines(),
-            frozenLinks,
+            frozenHostLinks,
             parallelism);
     state
         .baselines()

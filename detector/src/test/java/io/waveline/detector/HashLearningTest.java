@@ -128,10 +128,7 @@ class HashLearningTest {
     return created;
   }
 
-  /**
-   * Returns the uplinks that an alarm, or an advisory of one link, has named. No hash selects a
-   * host link.
-   */
+  /** Returns the links that an alarm, or an advisory of one link, has named. */
   private List<String> listNamedLinks() {
     return fabric.verdicts.stream()
         .flatMap(
@@ -142,7 +139,6 @@ class HashLearningTest {
                         .map(AdvisoryChange::links)
                         .filter(links -> links.size() == 1)
                         .map(List::getFirst)))
-        .filter(link -> !link.startsWith("host"))
         .toList();
   }
 

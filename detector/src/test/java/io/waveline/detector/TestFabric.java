@@ -132,7 +132,7 @@ final class TestFabric {
 
   byte[] checkpoint = {};
 
-  private final Random random = new Random(7);
+  final Random random = new Random(7);
   private final Random deliveryRandom = new Random(8);
   private final StreamedWindows streamedWindows = new StreamedWindows();
   private final RoutingHistory history = new RoutingHistory();

@@ -8,6 +8,7 @@ import io.waveline.detector.baseline.FabricRates;
 import io.waveline.detector.baseline.HostOffsets;
 import io.waveline.detector.baseline.LearnedWindow;
 import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.baseline.MultihomedHosts;
 import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.localization.CandidateView;
 import io.waveline.detector.localization.Hypotheses;
@@ -59,6 +60,11 @@ public final class BaselineFreezer {
   private final Observation observation;
   private final List<WindowEvidence> evidences;
   private final BitSet frozenLinks = new BitSet();
+
+  /** The links that are frozen because they carry the slow flows of another link. */
+  private final BitSet crossedLinks = new BitSet();
+
+  private final BitSet driftingLinks = new BitSet();
   private final BitSet changedLinks = new BitSet();
   private final BitSet acceptedLinks = new BitSet();
   private final BitSet tiedLinks = new BitSet();
@@ -95,12 +101,14 @@ public final class BaselineFreezer {
     Map<Integer, WindowEvidence> evidenceByLink =
         evidences.stream()
             .collect(Collectors.toMap(evidence -> evidence.link, evidence -> evidence));
+    BitSet allFrozenLinks = (BitSet) frozenLinks.clone();
+    allFrozenLinks.or(crossedLinks);
     return new LearnedWindow(
         observation.counts(),
         observation.model(),
         observation.baselines(),
         hosts,
-        frozenLinks,
+        allFrozenLinks,
         changedLinks,
         acceptedLinks,
         offsetFalls,
@@ -113,6 +121,21 @@ public final class BaselineFreezer {
                 .flatMap(evidence -> evidence.members.stream())
                 .flatMapToInt(member -> IntStream.of(member.flow.record.hops()))
                 .map(hop -> hop >> 2));
+  }
+
+  /**
+   * Returns the links of the hosts whose offsets learn although another link's slow flows freeze
+   * their baselines. The error of a frozen offset would otherwise accumulate as evidence for as
+   * long as that cause lasts.
+   */
+  public BitSet findDriftingLinks() {
+    BitSet links = (BitSet) driftingLinks.clone();
+    MultihomedHosts.addSiblings(observation.getTopology(), links);
+    BitSet excludedLinks = (BitSet) frozenLinks.clone();
+    links.stream().filter(observation::isUnobserved).forEach(excludedLinks::set);
+    MultihomedHosts.addSiblings(observation.getTopology(), excludedLinks);
+    links.andNot(excludedLinks);
+    return links;
   }
 
   private boolean isBusy(int link) {
@@ -164,7 +187,7 @@ public final class BaselineFreezer {
         int link = record.hops()[index] >> 2;
         if (link != evidence.link
             && (isCoreCause || observation.baselines().getAge(link) >= MIN_FROZEN_AGE)) {
-          frozenLinks.set(link);
+          crossedLinks.set(link);
         }
       }
     }
@@ -180,7 +203,7 @@ public final class BaselineFreezer {
         if (!observation.getTopology().isHostLink(evidence.link)
             && observation.getTopology().isHostLink(link)
             && observation.baselines().getAge(link) >= MIN_FROZEN_AGE) {
-          frozenLinks.set(link);
+          crossedLinks.set(link);
         }
       }
     }
@@ -293,6 +316,7 @@ public final class BaselineFreezer {
     if (isFrozen) {
       frozenLinks.set(candidate.getLink());
     }
+    driftingLinks.set(candidate.getLink(), candidate.getScore() > 0 && change.isHostDrift());
     if (candidate.hasSwitchEvidence()
         || candidate.isAudited()
         || candidate.getOutages().isRecent(observation.context().getEndMs())) {
