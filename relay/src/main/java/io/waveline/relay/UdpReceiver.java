@@ -31,7 +31,14 @@ final class UdpReceiver implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(UdpReceiver.class);
   private static final int SOCKET_BUFFER_BYTES = 64 << 20;
   private static final int MIN_ADVISED_SOCKET_BUFFER_BYTES = 4 << 20;
-  private static final int MAX_SOCKETS_PER_ENDPOINT = 16;
+
+  /**
+   * Of all sockets of an endpoint. It holds 1.2 s of 4M records/s, and so outlasts a pause of the
+   * garbage collector: journal/bugs/datagrams-dropped-in-a-pause.md.
+   */
+  private static final int MAX_ENDPOINT_BUFFER_BYTES = 256 << 20;
+
+  private static final int MAX_SOCKETS_PER_ENDPOINT = 64;
   private static final int BLOCK_INTERVAL_MS = 50;
   private static final int MAX_BATCHES_PER_SOCKET_TURN = 8;
 
@@ -78,7 +85,8 @@ final class UdpReceiver implements Closeable {
     emptyBlocks = new LinkedBlockingDeque<>(blockCount);
     try {
       for (Endpoint endpoint : listen) {
-        bindSockets(endpoint);
+        bindSockets(
+            endpoint, Math.clamp(queueBytes, SOCKET_BUFFER_BYTES, MAX_ENDPOINT_BUFFER_BYTES));
       }
     } catch (IOException | RuntimeException failure) {
       close();
@@ -235,7 +243,7 @@ final class UdpReceiver implements Closeable {
    * The kernel limits each socket's buffer, so several sockets share the port. Linux assigns each
    * exporter to one of them, which keeps its datagrams in order.
    */
-  private void bindSockets(Endpoint endpoint) throws IOException {
+  private void bindSockets(Endpoint endpoint, int bufferBytes) throws IOException {
     endpoint.requireResolvable();
     InetSocketAddress address = endpoint.toSocketAddress();
     // A wildcard socket receives both IPv4 and IPv6.
@@ -250,9 +258,7 @@ final class UdpReceiver implements Closeable {
       try (UdpSocket probe = UdpSocket.bind(address, SOCKET_BUFFER_BYTES, false)) {
         address = new InetSocketAddress(address.getAddress(), probe.getPort());
         socketCount =
-            Math.min(
-                MAX_SOCKETS_PER_ENDPOINT,
-                Math.ceilDiv(SOCKET_BUFFER_BYTES, probe.getBufferBytes()));
+            Math.min(MAX_SOCKETS_PER_ENDPOINT, Math.ceilDiv(bufferBytes, probe.getBufferBytes()));
       }
       for (int index = 0; index < socketCount; index++) {
         sockets.add(UdpSocket.bind(address, SOCKET_BUFFER_BYTES, true));

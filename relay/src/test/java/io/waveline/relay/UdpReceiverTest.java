@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.waveline.flow.Datagram;
 import io.waveline.protocol.client.DatagramBlock;
 import io.waveline.runtime.Endpoint;
+import io.waveline.runtime.system.UdpSocket;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -56,6 +57,26 @@ class UdpReceiverTest {
         receiver.receiveBlocks();
       }
       assertThat(received).isEqualTo(sent);
+    }
+  }
+
+  @Test
+  void dropsNothingOfASecondAtFourMillionRecordsWhileItIsPaused() throws IOException {
+    try (UdpSocket probe =
+        UdpSocket.bind(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 4 << 20, false)) {
+      assumeTrue(probe.getBufferBytes() >= 4 << 20, "net.core.rmem_max is below 4 MiB");
+    }
+    try (UdpReceiver receiver =
+        new UdpReceiver(List.of(new Endpoint("127.0.0.1", 0)), 512 << 20, 0)) {
+      ByteBuffer payload = ByteBuffer.allocate(60_000);
+      for (int index = 0; index < 3_200; index++) {
+        try (DatagramChannel exporter = DatagramChannel.open()) {
+          exporter.send(payload.clear(), receiver.getEndpoints().getFirst().toSocketAddress());
+        }
+      }
+
+      assertThat(receiver.readDropCount()).isZero();
     }
   }
 

@@ -12,7 +12,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Sends one partition of a scenario to UDP ports on loopback, when the wall clock reaches each
- * capture time. It prints the number of records sent. See {@code benchmarks/scripts/compare-udp}.
+ * capture time. It prints what it sent, and its longest delay, as JSON. See {@code
+ * benchmarks/scripts/compare-udp}.
  */
 public final class UdpLoad {
   private UdpLoad() {}
@@ -34,15 +35,21 @@ public final class UdpLoad {
             (_, _, _, _, isDelivered) -> recordCount.add(isDelivered ? 1 : 0));
     GeneratedSource source = new GeneratedSource(simulated, 256 << 20, _ -> {});
     new TaskGroup("generator").start(source::generate);
+    long datagramCount = 0;
+    long maxDelayMs = 0;
     for (Datagram datagram = source.readNext(); datagram != null; datagram = source.readNext()) {
       long delayMs = datagram.captureTimeUs / 1000 - System.currentTimeMillis();
       if (delayMs > 0) {
         Thread.sleep(delayMs);
       }
+      datagramCount++;
+      maxDelayMs = Math.max(maxDelayMs, -delayMs);
       for (int port : ports) {
         sender.sendDatagram(datagram, port);
       }
     }
-    System.out.println(recordCount);
+    System.out.printf(
+        "{\"datagrams\":%d,\"records\":%d,\"max_delay_ms\":%d}%n",
+        datagramCount, recordCount.sum(), maxDelayMs);
   }
 }
