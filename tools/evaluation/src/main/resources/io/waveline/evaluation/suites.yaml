@@ -366,15 +366,8 @@ suites:
       duration_s: 270
       events: sampled_faults
     sampled-real-fabric:
-      extends: sampled
+      extends: sampled-redundant
       duration_s: 270
-      fabric:
-        cabling: {rack_switches: 2, rack_bundle: 2, core_bundle: 2, standby_fraction: 0.2}
-        opaque_fraction: 1
-        vendor_hashes:
-          - {algorithm: crc16, key: {choice: [five_tuple, shuffled, symmetric, ingress]}, selection: {choice: [modulo, modulo, threshold, buckets]}}
-          - {algorithm: crc32, key: {choice: [five_tuple, shuffled, symmetric, ingress]}, selection: {choice: [modulo, modulo, threshold, buckets]}}
-          - {algorithm: {choice: [crc16, crc32, xor]}, key: {choice: [five_tuple, shuffled]}, selection: {choice: [modulo, threshold, resilient]}}
       events: sampled_faults
     sampled-loss:
       extends: sampled

@@ -75,6 +75,8 @@ final class CableChoice {
     for (RouteChange.MemberState state : states) {
       if (1000 * state.timeMs() > timeUs) {
         route.validUntilUs = Math.min(route.validUntilUs, 1000 * state.timeMs());
+      } else {
+        route.validFromUs = Math.max(route.validFromUs, 1000 * state.timeMs());
       }
     }
     int[] cables =

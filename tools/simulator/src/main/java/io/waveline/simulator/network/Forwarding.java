@@ -25,6 +25,11 @@ public final class Forwarding {
   /** For each switch, the entries that ever change, most specific first. */
   private final EntryHistory[][] histories;
 
+  /** A connection's samples are generated together, so one route for each direction suffices. */
+  @SuppressWarnings("ThreadLocalUsage")
+  private final ThreadLocal<Route[]> cachedRoutes =
+      ThreadLocal.withInitial(() -> new Route[] {new Route(), new Route()});
+
   private record EntryHistory(RackRange destination, LongArrayList timesUs, List<int[]> ports) {}
 
   public Forwarding(
@@ -69,7 +74,13 @@ public final class Forwarding {
 
   /** Fills {@code route} with the links that its packets take at {@code timeUs}. */
   public void traceRoute(Route route, long timeUs) {
-    traceLinks(route, timeUs, Route.MAX_LINK_COUNT);
+    Route cached = cachedRoutes.get()[route.source < route.destination ? 0 : 1];
+    if (cached.isValidFor(route, timeUs)) {
+      route.copyFrom(cached);
+    } else {
+      traceLinks(route, timeUs, Route.MAX_LINK_COUNT);
+      cached.copyFrom(route);
+    }
   }
 
   /** Like {@link #traceRoute}, but stops after {@code maxLinkCount} links. */
@@ -119,6 +130,9 @@ public final class Forwarding {
       int next = position >= 0 ? position + 1 : ~position;
       if (next < timesUs.size()) {
         route.validUntilUs = Math.min(route.validUntilUs, timesUs.getLong(next));
+      }
+      if (next > 0) {
+        route.validFromUs = Math.max(route.validFromUs, timesUs.getLong(next - 1));
       }
       int[] ports = next == 0 ? INITIAL : history.ports.get(next - 1);
       if (ports.length > 0) {

@@ -3,6 +3,7 @@ package io.waveline.simulator.network;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.forwarding.FlowKey;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One direction of a flow, and its directed links from the sending host on. Reused. */
@@ -28,6 +29,9 @@ public final class Route {
 
   /** The time at which a switch on the route next applies a change. */
   long validUntilUs;
+
+  /** The time at which a switch on the route last applied a change. */
+  long validFromUs;
 
   public Route setEndpoints(int source, int destination, int sourcePort, int destinationPort) {
     this.source = source;
@@ -88,8 +92,33 @@ public final class Route {
     return network.getSourceIfindex(links[linkCount - 1] ^ 1);
   }
 
+  /** Returns whether this traced route holds for the packets of {@code other} at {@code timeUs}. */
+  boolean isValidFor(Route other, long timeUs) {
+    return sourcePort == other.sourcePort
+        && destinationPort == other.destinationPort
+        && source == other.source
+        && destination == other.destination
+        && protocol == other.protocol
+        && Objects.equals(outsideSource, other.outsideSource)
+        && Objects.equals(outsideDestination, other.outsideDestination)
+        && timeUs >= validFromUs
+        && timeUs < validUntilUs;
+  }
+
+  void copyFrom(Route other) {
+    setEndpoints(other.source, other.destination, other.sourcePort, other.destinationPort);
+    protocol = other.protocol;
+    outsideSource = other.outsideSource;
+    outsideDestination = other.outsideDestination;
+    linkCount = other.linkCount;
+    System.arraycopy(other.links, 0, links, 0, MAX_LINK_COUNT);
+    validFromUs = other.validFromUs;
+    validUntilUs = other.validUntilUs;
+  }
+
   void clear() {
     linkCount = 0;
+    validFromUs = Long.MIN_VALUE;
     validUntilUs = Long.MAX_VALUE;
   }
 

@@ -7,7 +7,6 @@ import io.waveline.simulator.scenario.VendorHashSpec;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
@@ -86,8 +85,8 @@ final class VendorHash {
 
   private ByteBuffer serializeKey(FlowKey flow, int ingressIfindex) {
     ByteBuffer key = ByteBuffer.allocate(MAX_KEY_LENGTH);
-    byte[] source = serializeAddress(flow.source());
-    byte[] destination = serializeAddress(flow.destination());
+    IpAddress source = flow.source();
+    IpAddress destination = flow.destination();
     if (spec.key() == VendorHashSpec.Key.WORDS) {
       key.putShort((short) 0)
           .putInt(foldAddress(source))
@@ -102,12 +101,12 @@ final class VendorHash {
           .flip();
     }
     boolean isSymmetric = spec.key() == VendorHashSpec.Key.SYMMETRIC;
-    boolean swapsAddresses = isSymmetric && Arrays.compareUnsigned(source, destination) > 0;
+    boolean swapsAddresses = isSymmetric && source.compareTo(destination) > 0;
     boolean swapsPorts = isSymmetric && flow.sourcePort() > flow.destinationPort();
     for (int field : fieldOrder) {
       switch (field) {
-        case 0 -> key.put(swapsAddresses ? destination : source);
-        case 1 -> key.put(swapsAddresses ? source : destination);
+        case 0 -> putAddress(key, swapsAddresses ? destination : source);
+        case 1 -> putAddress(key, swapsAddresses ? source : destination);
         case 2 -> key.putShort((short) (swapsPorts ? flow.destinationPort() : flow.sourcePort()));
         case 3 -> key.putShort((short) (swapsPorts ? flow.sourcePort() : flow.destinationPort()));
         default -> key.put((byte) flow.protocol());
@@ -119,19 +118,18 @@ final class VendorHash {
     return key.flip();
   }
 
-  private static byte[] serializeAddress(IpAddress address) {
-    return (address.isIpv4()
-            ? ByteBuffer.allocate(4).putInt((int) address.low())
-            : ByteBuffer.allocate(16).putLong(address.high()).putLong(address.low()))
-        .array();
+  private static void putAddress(ByteBuffer key, IpAddress address) {
+    if (address.isIpv4()) {
+      key.putInt((int) address.low());
+    } else {
+      key.putLong(address.high()).putLong(address.low());
+    }
   }
 
   /** Folds an address to 32 bits, with the low half first. */
-  private static int foldAddress(byte[] address) {
-    int folded = 0;
-    for (ByteBuffer words = ByteBuffer.wrap(address); words.hasRemaining(); ) {
-      folded ^= words.getInt();
-    }
+  private static int foldAddress(IpAddress address) {
+    int folded =
+        address.isIpv4() ? (int) address.low() : Long.hashCode(address.high() ^ address.low());
     return Integer.rotateLeft(folded, 16);
   }
 

@@ -33,7 +33,8 @@ public final class ScenarioLoader {
           "random",
           "cloud",
           "redundant",
-          "sampled");
+          "sampled",
+          "sampled-redundant");
 
   private static final int FORMAT_VERSION = 1;
   private final long seed;
