@@ -29,6 +29,8 @@ final class ActivityModel {
   /** Follows the bits of the phases in the encoding. The first release never set it. */
   private static final int SHORTFALL_BIT = 1 << CYCLE_SECONDS;
 
+  private static final int ENDED_SURGE_BIT = SHORTFALL_BIT << 1;
+
   /** Bounds of a volume in records per second, which keep every ratio of volumes finite. */
   private static final double MIN_VOLUME = 1e-3;
 
@@ -67,6 +69,9 @@ final class ActivityModel {
 
   /** Whether {@link HiddenLoss} found too few records in the latest window. */
   boolean hasShortfall;
+
+  /** Whether its latest deliveries showed the end of a surge that its mean volumes still have. */
+  boolean hasEndedSurge;
 
   /** Seconds from the last message to the end of the last window. */
   int idleSeconds;
@@ -205,6 +210,20 @@ final class ActivityModel {
         && (phaseCount == CYCLE_SECONDS
             || (phaseCount > MAX_FLUSH_SECONDS
                 && (hasDivisibleSeconds() || trend.arePausesRare())));
+  }
+
+  boolean hasWholeCycle() {
+    return Arrays.stream(sampleCounts).allMatch(count -> count > 0);
+  }
+
+  /** Returns one more than the longest run of observed phases without any message. */
+  int getIntervalSeconds() {
+    int longestRun = 0;
+    for (int second = 0, run = 0; second < 2 * CYCLE_SECONDS; second++) {
+      run = isSampled(second) && activity[second % CYCLE_SECONDS] == 0 ? run + 1 : 0;
+      longestRun = Math.max(longestRun, run);
+    }
+    return longestRun + 1;
   }
 
   boolean hasPaused() {
@@ -359,6 +378,34 @@ final class ActivityModel {
     setVolumes(computeNextRecent(volume), computeNextLongTerm(volume));
   }
 
+  /**
+   * Lowers the forecast to the level of the peers once two seconds have shown the end of the
+   * source's own surge. A mean that a transfer has raised a thousandfold takes minutes to return.
+   */
+  void discountEndedSurge(ExporterObservation observation) {
+    double level = observation.peerLevelVolume;
+    if (observation.hasKnownVolume()) {
+      int lastSecond = observation.getTailSecond() - 1;
+      double latestRecords =
+          Math.max(
+              observation.getEmittedRecords(lastSecond),
+              observation.getEmittedRecords(Math.max(0, lastSecond - 1)));
+      // The last second may have been cut, so it proves nothing alone.
+      hasEndedSurge =
+          (lastSecond > 0 || hasEndedSurge || (idleSeconds > 0 && observation.hasGaplessStart))
+              && recordsPerActiveSecond > SURGE_FACTOR * level
+              && latestRecords
+                  < level
+                      + HiddenLoss.MIN_STANDARD_SCORE
+                          * Math.sqrt(HiddenLoss.computeMinVariance(level));
+    } else if (observation.messageCount > 0) {
+      hasEndedSurge = false;
+    }
+    if (hasEndedSurge && !observation.hidesLoss()) {
+      observation.expectedVolume = Math.min(observation.expectedVolume, level);
+    }
+  }
+
   boolean isUnobserved(ExporterObservation observation) {
     return isSilent() || observation.messageCount == 0;
   }
@@ -399,7 +446,8 @@ final class ActivityModel {
           activity[phase] == activity[phase - 1] && sampleCounts[phase] == sampleCounts[phase - 1];
       changedPhases |= isSame ? 0 : 1 << phase;
     }
-    writer.writeVarLong(changedPhases | (hasShortfall ? SHORTFALL_BIT : 0));
+    writer.writeVarLong(
+        changedPhases | (hasShortfall ? SHORTFALL_BIT : 0) | (hasEndedSurge ? ENDED_SURGE_BIT : 0));
     for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
       if (phase == 0 || (changedPhases & 1 << phase) != 0) {
         writer.writeByte(activity[phase]).writeByte(sampleCounts[phase]);
@@ -427,6 +475,7 @@ final class ActivityModel {
             new Source(StreamKey.readAddress(reader), version == 1 ? 0 : reader.readByte()));
     int changedPhases = reader.readVarInt() | 1;
     model.hasShortfall = (changedPhases & SHORTFALL_BIT) != 0;
+    model.hasEndedSurge = (changedPhases & ENDED_SURGE_BIT) != 0;
     for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
       boolean isChanged = (changedPhases & 1 << phase) != 0;
       model.activity[phase] = isChanged ? reader.readByte() : model.activity[phase - 1];

@@ -115,6 +115,7 @@ public final class CoverageEstimator {
       observation.peerLevelVolume =
           forecast.predictPeerLevelVolume(exporters.get(index), observation);
       observation.profile = forecast.getGroup(observation).profile;
+      exporters.get(index).discountEndedSurge(observation);
     }
     idleRacks.correctForecasts(sourcesByAddress, remoteRecords.volumes);
     FabricTrend trend = FabricTrend.estimate(exporters, observations, windowSecond);

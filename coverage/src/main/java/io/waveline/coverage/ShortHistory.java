@@ -7,13 +7,18 @@ import java.util.List;
 /**
  * The records that a new source lacks after its last message, in seconds of the cycle that it has
  * not been observed in yet. Such a silence is loss or the first pause between two flushes. It
- * counts as loss if the source or most other sources send continuously, but does not enter {@link
- * ActivityModel#silenceProbability}, so that a pause is still learned.
+ * counts as loss if the source or most other sources send continuously, and otherwise for each
+ * flush that is overdue. It does not enter {@link ActivityModel#silenceProbability}, so that a
+ * pause is still learned.
  */
 final class ShortHistory {
+
   private final FabricTrend trend;
   private final boolean isWindowEmpty;
   private final boolean areMostSourcesContinuous;
+
+  /** The seconds between two flushes of a source that has had only one. */
+  private final int assumedIntervalSeconds;
 
   ShortHistory(
       List<ActivityModel> models, List<ExporterObservation> observations, FabricTrend trend) {
@@ -21,23 +26,49 @@ final class ShortHistory {
     isWindowEmpty = observations.stream().allMatch(source -> source.recordCount == 0);
     areMostSourcesContinuous =
         2 * models.stream().filter(model -> model.sendsContinuously(trend)).count() > models.size();
+    assumedIntervalSeconds = estimateInterval(models);
+  }
+
+  /** Returns the median interval, but at most a window; a cycle while no source has one. */
+  private static int estimateInterval(List<ActivityModel> models) {
+    int median =
+        (int)
+            HiddenLoss.findMedian(
+                models.stream()
+                    .filter(ActivityModel::hasWholeCycle)
+                    .mapToDouble(ActivityModel::getIntervalSeconds));
+    return median == 0 ? ActivityModel.CYCLE_SECONDS : Math.min(median, WINDOW_SECONDS);
   }
 
   /** Must follow {@link ActivityModel#learn}. */
   double estimateRecords(ActivityModel model, ExporterObservation observation, long windowSecond) {
+    if (model.hasWholeCycle()) {
+      return 0;
+    }
+    boolean isContinuous =
+        isWindowEmpty
+            || model.isSilent()
+            || model.sendsContinuously(trend)
+            || (areMostSourcesContinuous && !model.hasPaused());
     double records = 0;
     for (int second = observation.getTailSecond(); second < WINDOW_SECONDS; second++) {
       long epochSecond = windowSecond + second;
-      records +=
-          (model.getAssumedActivity(epochSecond) - model.getActivity(epochSecond))
-              * Math.max(observation.getExpectedVolume(second), model.recordsPerActiveSecond);
+      double volume = Math.max(observation.getExpectedVolume(second), model.recordsPerActiveSecond);
+      if (isContinuous) {
+        records +=
+            (model.getAssumedActivity(epochSecond) - model.getActivity(epochSecond)) * volume;
+      } else if (isFlushDue(model, second)) {
+        // TailEstimate has the rest.
+        records += volume * (1 - model.silenceProbability * model.getActivity(epochSecond));
+      }
     }
-    boolean isLoss =
-        records > 0
-            && (isWindowEmpty
-                || model.isSilent()
-                || model.sendsContinuously(trend)
-                || (areMostSourcesContinuous && !model.hasPaused()));
-    return isLoss ? records : 0;
+    return records;
+  }
+
+  /** Pauses between single messages are those of sparse traffic, and have no period. */
+  private boolean isFlushDue(ActivityModel model, int second) {
+    int intervalSeconds = model.hasPaused() ? model.getIntervalSeconds() : assumedIntervalSeconds;
+    int silentSeconds = model.idleSeconds - (WINDOW_SECONDS - 1 - second);
+    return !model.isIdle() && model.hasDivisibleSeconds() && silentSeconds % intervalSeconds == 0;
   }
 }

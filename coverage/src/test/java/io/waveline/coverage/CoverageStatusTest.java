@@ -189,6 +189,84 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(120);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 0", "5, 1", "2, 0", "2, 1", "10, 1"})
+  void expectsTheFlushesOfNewRacksAtTheIntervalOfTheOthers(int intervalSeconds, int lossRate) {
+    for (int startSecond = 40; startSecond < 45; startSecond++) {
+      int firstSecond = startSecond;
+      ExportGenerator generator =
+          createFabricWithNewRacks(intervalSeconds, Math.min(5, intervalSeconds), startSecond);
+      generator
+          .streams
+          .subList(24, 32)
+          .forEach(stream -> stream.addLoss(firstSecond + 1, 1e9, lossRate));
+      generator.assertStatusIsRight(90);
+    }
+  }
+
+  /**
+   * Racks with the others' interval, which are cut off after a flush, deliver the same messages.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 5", "1, 10", "5, 10", "10, 10"})
+  void errsLowOnlyUntilTheSecondFlushOfNewRacks(int otherIntervalSeconds, int intervalSeconds) {
+    ExportGenerator generator = createFabricWithNewRacks(otherIntervalSeconds, intervalSeconds, 41);
+    generator.assertStatusIsRight(90, second -> second < 40 || second >= 40 + intervalSeconds);
+    assertThat(generator.results.subList(8, 10)).anyMatch(result -> result.coverage() < 0.95);
+  }
+
+  /** The last 8 of 32 racks have their first flush in {@code startSecond}. */
+  private static ExportGenerator createFabricWithNewRacks(
+      int otherIntervalSeconds, int intervalSeconds, int startSecond) {
+    ExportGenerator generator = createFabric(32, 0, 0);
+    generator.maxPeerCount = 8;
+    for (int index = 0; index < 32; index++) {
+      int interval = index < 24 ? otherIntervalSeconds : intervalSeconds;
+      int firstSecond = index < 24 ? index % interval : startSecond;
+      generator.streams.get(index).recordRate =
+          second ->
+              second >= firstSecond && (second - firstSecond) % interval == 0 ? 100 * interval : 0;
+    }
+    return generator;
+  }
+
+  /** Under packet sampling, one transfer can have most of a small fabric's records. */
+  @ParameterizedTest
+  @CsvSource({"0.5, 90", "0.5, 92", "0.5, 94", "1, 91", "1, 93", "3, 90", "3, 92"})
+  void expectsNoRecordsOfATransferOnceItsSwitchHasShownItsEnd(double recordRate, int endSecond) {
+    createFabricWithTransfer(recordRate, endSecond)
+        .assertStatusIsRight(200, second -> second >= 95);
+  }
+
+  @Test
+  void takesTheEndOfATransferInTheLastSecondForACutInThatWindowOnly() {
+    ExportGenerator cut = createFabricWithTransfer(3, 200);
+    cut.streams.subList(0, 4).forEach(stream -> stream.addLoss(94.2, 1e9, 1));
+    cut.assertStatusIsRight(100);
+
+    // The same messages, but the next sequence numbers show that no others were sent.
+    ExportGenerator ended = createFabricWithTransfer(3, 95);
+    ended
+        .streams
+        .subList(0, 4)
+        .forEach(stream -> stream.isPaused = time -> time >= 94.2 && time < 95);
+    ended.assertStatusIsRight(200, second -> second != 90);
+    assertThat(ended.results.get(18).trueCoverage()).isEqualTo(1);
+    assertThat(ended.results.get(18).coverage())
+        .isEqualTo(cut.results.get(18).coverage())
+        .isLessThan(0.95);
+  }
+
+  private static ExportGenerator createFabricWithTransfer(double recordRate, int endSecond) {
+    ExportGenerator generator = createFabric(80, 0, recordRate);
+    generator.streams.forEach(stream -> stream.unit = SequenceUnit.UNTIMED_DATAGRAMS);
+    generator
+        .streams
+        .subList(0, 4)
+        .forEach(stream -> stream.scaleRate(60, endSecond, 1000 / recordRate));
+    return generator;
+  }
+
   @Test
   void takesTemplatesAsProofOfIdlenessAfterOneWindowOfRecords() {
     createFabricWithBurst(20).assertStatusIsRight(220, second -> second >= 90);

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.DoublePredicate;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -43,6 +44,9 @@ final class ExportGenerator {
 
     /** By time in seconds; a second's messages are evenly spaced. */
     DoubleUnaryOperator lossProbability = _ -> 0;
+
+    /** By time in seconds: whether the records of a message do not exist. */
+    DoublePredicate isPaused = _ -> false;
 
     /** Seconds between messages without records: templates or counter samples. */
     int refreshSeconds = 60;
@@ -253,18 +257,26 @@ final class ExportGenerator {
                 mean
                     + random.nextDouble()
                     + (mean < 1 ? 0 : random.nextGaussian() * Math.sqrt(mean)));
+    int emittedCount = 0;
     for (int sentCount = 0; sentCount < recordCount; sentCount += RECORDS_PER_MESSAGE) {
       int size = Math.min(RECORDS_PER_MESSAGE, recordCount - sentCount);
-      emitMessage(stream, second + (sentCount + size / 2.0) / recordCount, size, tally);
+      double time = second + (sentCount + size / 2.0) / recordCount;
+      emittedCount += emitMessage(stream, time, size, tally);
     }
-    return recordCount;
+    return emittedCount;
   }
 
-  private void emitMessage(ExportStream stream, double time, int size, StreamTally tally) {
+  /** Returns the number of emitted records. */
+  private int emitMessage(ExportStream stream, double time, int size, StreamTally tally) {
     int increment = stream.unit == SequenceUnit.RECORDS ? size : 1;
-    if (random.nextDouble() >= stream.lossProbability.applyAsDouble(time)) {
+    boolean isDelivered = random.nextDouble() >= stream.lossProbability.applyAsDouble(time);
+    if (stream.isPaused.test(time)) {
+      return 0;
+    }
+    if (isDelivered) {
       tally.addMessage(stream.sequence, increment, (int) time % 5, size, 0);
     }
     stream.sequence += increment;
+    return size;
   }
 }
