@@ -11,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Times two imports of 26,000 switches, 200,000 hosts and 310,000 links from {@link FakeNetbox}
- * into a directory.
+ * into a directory, and into the cluster that an optional second argument names.
  */
 final class NetboxImportBenchmark {
   private NetboxImportBenchmark() {}
@@ -25,11 +25,18 @@ final class NetboxImportBenchmark {
       Path config =
           Files.writeString(
               directory.resolve("inventory.yaml"),
-              "netbox: {url: '" + netbox.getUrl() + "', token_file: token, host_roles: [server]}");
+              "netbox: {url: '"
+                  + netbox.getUrl()
+                  + "', token_file: token, host_roles: [server]}"
+                  + (arguments.length > 1 ? "\ncluster: " + arguments[1] : ""));
       for (int run = 0; run < 2; run++) {
         long startNs = System.nanoTime();
         try (InventorySync sync = new InventorySync(config, directory)) {
-          String summary = sync.readSource(false, System.err::println).difference().formatSummary();
+          InventorySync.Proposal proposal = sync.readSource(false, System.err::println);
+          if (sync.hasCluster()) {
+            sync.loadProposal(proposal, /* force= */ true);
+          }
+          String summary = proposal.difference().formatSummary();
           System.out.printf("%s %.1f s%n", summary, (double) (System.nanoTime() - startNs) / 1e9);
         }
       }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,11 +53,106 @@ class ConnectCountersCommandTest {
     }
   }
 
-  @Test
-  void turnsAnAdvisoryIntoAnAlarmAndClearsAnUnsampledBulkCopy() throws Exception {
+  @BeforeEach
+  void requirePrometheus() {
     assumeTrue(
         System.getenv("CI") != null || Files.isExecutable(Path.of("/usr/bin/prometheus")),
         "prometheus is not installed");
+  }
+
+  @Test
+  void countersOfARunningHostTurnItsSilenceIntoAnAlarm() throws Exception {
+    Path dataset = directory.resolve("dataset");
+    runCommand(
+        0,
+        "simulate",
+        "demo",
+        "--seed",
+        1,
+        "--duration",
+        150,
+        "--set",
+        "events=[{type: blackhole, start_s: 70, duration_s: 100, direction: both, target: {tier: host, pick: busiest}}]",
+        "--set",
+        "export.both_directions=true",
+        "--output",
+        dataset);
+    Inventories.addInterfaceNames(dataset);
+    JsonNode fault = Json.MAPPER.readTree(dataset.resolve("truth.json")).at("/faults/0");
+    String faultyLink = fault.get("link").asString();
+    long onsetMs = fault.get("start_ms").asLong();
+    Path results = directory.resolve("without-counters");
+    runCommand(0, "analyze", dataset, "--output", results);
+    assertThat(results.resolve("alarms.jsonl")).isEmptyFile();
+    String url = startPrometheus(formatBlockedHostCounters(dataset, faultyLink, onsetMs / 1000));
+
+    try (TemporaryCluster cluster = new TemporaryCluster()) {
+      Path clusterDirectory = cluster.start(3, dataset);
+      Path config =
+          Files.writeString(
+              directory.resolve("counters.yaml"),
+              "{cluster: %s, prometheus: [{url: '%s', preset: snmp_exporter}, {url: '%<s', preset: node_exporter}]}"
+                  .formatted(clusterDirectory, url));
+      AtomicLong nowMs = new AtomicLong(onsetMs - 60_000);
+      try (CounterConnector connector =
+              new CounterConnector(
+                  Yaml.readFile(config, CountersConfig.class),
+                  config,
+                  () -> Instant.ofEpochMilli(nowMs.get()));
+          ClusterClient client = ClusterClient.open(clusterDirectory.toString(), null)) {
+        do {
+          connector.pollSources();
+          assertThat(connector.findProblem()).isEmpty();
+        } while (nowMs.addAndGet(3000) < onsetMs + 80_000);
+        runCommand(0, "replay", dataset, "--cluster", clusterDirectory, "--speed", 20);
+
+        assertThat(client.getJsonLines("/api/v1/alarms", AlarmEvent.class))
+            .map(AlarmEvent::link)
+            .containsExactly(faultyLink);
+      }
+    }
+  }
+
+  /** From {@code onsetS} on the host keeps sending, but neither end of its link receives. */
+  private static String formatBlockedHostCounters(Path dataset, String linkId, long onsetS)
+      throws IOException {
+    String[] link =
+        Files.readAllLines(dataset.resolve("links.csv")).stream()
+            .map(row -> row.split(",", -1))
+            .filter(row -> row[0].equals(linkId))
+            .findFirst()
+            .orElseThrow();
+    String hostLabels = "{instance=\"%s:9100\",device=\"swp%s\"}".formatted(link[1], link[2]);
+    String switchLabels = "{instance=\"%s\",ifIndex=\"%s\"}".formatted(link[3], link[4]);
+    StringBuilder text = new StringBuilder();
+    for (long offsetS = -55; offsetS < 80; offsetS += 10) {
+      long timeS = onsetS + offsetS;
+      long receivedCount = 100_000 * (100 + Math.min(0, offsetS));
+      long sentCount = receivedCount + 500 * Math.max(0, offsetS);
+      Map.of(
+              "node_network_receive_bytes_total" + hostLabels,
+              1000 * receivedCount,
+              "node_network_receive_packets_total" + hostLabels,
+              receivedCount,
+              "node_network_transmit_bytes_total" + hostLabels,
+              1000 * sentCount,
+              "node_network_transmit_packets_total" + hostLabels,
+              sentCount,
+              "ifHCInOctets" + switchLabels,
+              1000 * receivedCount,
+              "ifHCInUcastPkts" + switchLabels,
+              receivedCount,
+              "ifHCOutOctets" + switchLabels,
+              1000 * sentCount,
+              "ifHCOutUcastPkts" + switchLabels,
+              sentCount)
+          .forEach((series, value) -> text.append("%s %d %d\n".formatted(series, value, timeS)));
+    }
+    return text + "# EOF\n";
+  }
+
+  @Test
+  void turnsAnAdvisoryIntoAnAlarmAndClearsAnUnsampledBulkCopy() throws Exception {
     Path dataset = directory.resolve("dataset");
     runCommand(
         0,
