@@ -55,7 +55,13 @@ interface Monitoring {
   monitored_share: number;
   link_count: number;
   monitored_link_count: number;
-  gaps: { link_count: number; summary: string; remedy: string; subjects: string[] }[];
+  gaps: {
+    cause: string;
+    link_count: number;
+    summary: string;
+    remedy: string;
+    subjects: string[];
+  }[];
 }
 interface Maintenance {
   id: string;
@@ -66,6 +72,11 @@ interface Maintenance {
   end_ms: number;
 }
 
+interface Analyzer {
+  id: number;
+  zone: string;
+  http_url: string;
+}
 interface ClusterStatus {
   monitoring: Monitoring;
   cluster_id: string;
@@ -81,7 +92,7 @@ interface ClusterStatus {
   expired_route_feeds: { region: string }[];
   advisory_event_count: number;
   senders: string[];
-  nodes: { id: number; zone: string; http_url: string; voter: boolean; alive: boolean }[];
+  nodes: (Analyzer & { voter: boolean; alive: boolean })[];
 }
 interface NodeStatus {
   blob_bytes: number;

@@ -28,8 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -38,9 +38,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogType;
 
 /** An operator's way through the console, in headless Chromium. */
@@ -50,39 +47,16 @@ class ConsoleTest {
   private static final String WATERMARK = "{\"time_ms\":1700000060000,\"watermark\":true}";
 
   @TempDir Path directory;
-  private static ChromeDriver browser;
+  @AutoClose private static TestBrowser browser;
 
   @BeforeAll
   static void startBrowser() {
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(TestCluster.requireProgram("chromium").toFile())
-            .addArguments(
-                "--headless",
-                "--no-sandbox",
-                "--disable-dev-shm-usage",
-                "--disable-background-networking");
-    // The HTTPS test issues its own certificate authority.
-    options.setAcceptInsecureCerts(true);
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder()
-                .usingDriverExecutable(TestCluster.requireProgram("chromedriver").toFile())
-                .build(),
-            options);
-  }
-
-  @AfterAll
-  static void stopBrowser() {
-    if (browser != null) {
-      browser.quit();
-    }
+    browser = new TestBrowser();
   }
 
   @AfterEach
   void leaveConsole() {
-    browser.get("about:blank");
-    browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    browser.leaveConsole();
   }
 
   @Test
@@ -92,7 +66,7 @@ class ConsoleTest {
       browser.manage().logs().get(LogType.BROWSER);
       String url = "http://127.0.0.1:" + cluster.getHttpPort(0);
       browser.get(url);
-      waitForText("No window is published yet.");
+      browser.waitForText("No window is published yet.");
       cluster.publishWindow(
           0,
           createDetails(),
@@ -101,7 +75,7 @@ class ConsoleTest {
               .withExplanation(createDetails().links().getFirst()));
 
       browser.navigate().refresh();
-      waitForText(
+      browser.waitForText(
           "20 of 100 flows slow, 1.5 expected",
           "s0 ifindex 2",
           "s1 ifindex 2",
@@ -110,52 +84,52 @@ class ConsoleTest {
           "2023-11-14 22:13:10 UTC");
       assertThat(browser.findElements(By.cssSelector("svg rect.bad"))).hasSize(1);
       cluster.publishWindow(1);
-      sendKeys(By.linkText(ODD_LINK), Keys.ENTER);
-      waitForText(
+      browser.sendKeys(By.linkText(ODD_LINK), Keys.ENTER);
+      browser.waitForText(
           "Link " + ODD_LINK,
           "tor in west",
           "slow in one direction",
           "load is 4%",
           "10.0.0.1:40000",
           "edge0 › " + ODD_LINK);
-      sendKeys(By.name("comment"), MARKUP + Keys.ENTER);
-      waitForText("superseded: operator (" + MARKUP + ")");
+      browser.sendKeys(By.name("comment"), MARKUP + Keys.ENTER);
+      browser.waitForText("superseded: operator (" + MARKUP + ")");
       assertThat(browser.findElement(By.cssSelector("[data-label=Time]")).getText())
           .doesNotStartWith("2023");
       assertThat(browser.findElements(By.cssSelector("main b, main img"))).isEmpty();
       assertThat(cluster.get("/api/v1/alarms/open").body()).isEmpty();
 
-      sendKeys(By.name("query"), "10.0.1.1" + Keys.ENTER);
-      waitForText("Links matching", "edge1");
-      sendKeys(By.linkText("s1"), Keys.ENTER);
-      waitForText("Device s1 suspect", "has not recovered", "still learning", "core1", ODD_LINK);
+      browser.sendKeys(By.name("query"), "10.0.1.1" + Keys.ENTER);
+      browser.waitForText("Links matching", "edge1");
+      browser.sendKeys(By.linkText("s1"), Keys.ENTER);
+      browser.waitForText(
+          "Device s1 suspect", "has not recovered", "still learning", "core1", ODD_LINK);
       cluster.publishAdvisory(2, true);
-      refreshPage();
-      waitForText("Device s1 advisory", "either h1 or its link is at fault");
-      sendKeys(By.linkText("A1"), Keys.ENTER);
-      waitForText("What to do", "State\nOpen", "No connection to h1 is answered.", "edge1");
+      browser.refreshPage();
+      browser.waitForText("Device s1 advisory", "either h1 or its link is at fault");
+      browser.sendKeys(By.linkText("A1"), Keys.ENTER);
+      browser.waitForText("What to do", "State\nOpen", "No connection to h1 is answered.", "edge1");
       cluster.publishAdvisory(3, false);
-      refreshPage();
-      waitForText("State\nSuperseded", "superseded: recovered");
-      sendKeys(By.linkText("Health"), Keys.ENTER);
-      waitForText("Exporters reporting\n2", "leader", "alive", "never changes its sequence number");
+      browser.refreshPage();
+      browser.waitForText("State\nSuperseded", "superseded: recovered");
+      browser.sendKeys(By.linkText("Health"), Keys.ENTER);
+      browser.waitForText(
+          "Exporters reporting\n2", "leader", "alive", "never changes its sequence number");
       cluster.publishWindow(4, createCongestion(0.97));
       cluster.publishWindow(5, createCongestion(0.4));
-      sendKeys(By.linkText("Overview"), Keys.ENTER);
-      waitForText("peak load 97.0%", "s0 Ethernet1/7");
+      browser.sendKeys(By.linkText("Overview"), Keys.ENTER);
+      browser.waitForText("peak load 97.0%", "s0 Ethernet1/7");
       assertThat(browser.manage().logs().get(LogType.BROWSER))
           .noneMatch(entry -> entry.getLevel().equals(Level.SEVERE));
 
       browser.get(url + "/#/link?id=absent");
-      waitForText("Not found: the topology has no link 'absent'");
+      browser.waitForText("Not found: the topology has no link 'absent'");
     }
   }
 
   @Test
   void refreshesWithoutDisturbingTheOperatorOnAPhone() throws Exception {
-    browser.executeCdpCommand(
-        "Emulation.setDeviceMetricsOverride",
-        Map.of("width", 375, "height", 600, "deviceScaleFactor", 1, "mobile", true));
+    browser.setWidth(TestBrowser.PHONE_WIDTH);
     try (TestCluster cluster = new TestCluster(directory, 1, "").start(0)) {
       cluster.send("POST", "/api/v1/routes", WATERMARK);
       cluster.publishWindow(0, createDetails(), raise(ODD_LINK));
@@ -164,28 +138,30 @@ class ConsoleTest {
               + cluster.getHttpPort(0)
               + "/#/link?id="
               + URLEncoder.encode(ODD_LINK, UTF_8));
-      waitForText("Window ending 2023-11-14 22:13:25", "No link is monitored: ");
-      assertThat(evaluateNumber("document.documentElement.scrollWidth")).isEqualTo(375);
+      browser.waitForText("Window ending 2023-11-14 22:13:25", "No link is monitored: ");
+      assertThat(browser.evaluateNumber("document.documentElement.scrollWidth")).isEqualTo(375);
       assertThat(
-              evaluateNumber("document.querySelector('svg text').getBoundingClientRect().height"))
+              browser.evaluateNumber(
+                  "document.querySelector('svg text').getBoundingClientRect().height"))
           .isGreaterThanOrEqualTo(12);
 
-      sendKeys(By.name("comment"), "half a sent");
+      browser.sendKeys(By.name("comment"), "half a sent");
       browser.executeScript("document.querySelector('.wide').scrollLeft = 90");
       cluster.publishWindow(1, createDetails());
-      waitForText("Window ending 2023-11-14 22:13:30");
+      browser.waitForText("Window ending 2023-11-14 22:13:30");
       assertThat(browser.switchTo().activeElement().getDomProperty("value"))
           .isEqualTo("half a sent");
-      assertThat(evaluateNumber("document.querySelector('.wide').scrollLeft")).isEqualTo(90);
-      assertThat(evaluateNumber("scrollY")).isPositive();
+      assertThat(browser.evaluateNumber("document.querySelector('.wide').scrollLeft"))
+          .isEqualTo(90);
+      assertThat(browser.evaluateNumber("scrollY")).isPositive();
 
       browser.executeScript("location.hash = '#/'");
-      waitForText("Open alarms\n1");
-      assertThat(evaluateNumber("scrollY")).isZero();
+      browser.waitForText("Open alarms\n1");
+      assertThat(browser.evaluateNumber("scrollY")).isZero();
       browser.executeScript("getSelection().selectAllChildren(document.querySelector('td a'))");
       cluster.publishWindow(2, raise("edge0"));
-      refreshPage();
-      waitForText("Open alarms\n2");
+      browser.refreshPage();
+      browser.waitForText("Open alarms\n2");
       assertThat(browser.executeScript("return String(getSelection())")).isEqualTo(ODD_LINK);
 
       cluster.publishWindow(
@@ -193,17 +169,19 @@ class ConsoleTest {
           IntStream.range(0, 21)
               .mapToObj(index -> raise("removed" + index))
               .toArray(AlarmChange[]::new));
-      refreshPage();
-      waitForText("1 to 20 of 23");
+      browser.refreshPage();
+      browser.waitForText("1 to 20 of 23");
       assertThat(browser.findElements(By.linkText("edge0"))).isEmpty();
-      sendKeys(By.cssSelector("[aria-label='Next page of open alarms']"), Keys.ENTER);
-      sendKeys(By.cssSelector("[aria-label='Next page of alarms']"), Keys.ENTER);
+      browser.sendKeys(By.cssSelector("[aria-label='Next page of open alarms']"), Keys.ENTER);
+      browser.sendKeys(By.cssSelector("[aria-label='Next page of alarms']"), Keys.ENTER);
       waitUntil(() -> browser.findElements(By.linkText("edge0")).size() == 2);
     }
-    refreshPage();
-    waitForText("This analyzer does not answer.", "This page is from", " s ago.", "21 to 23 of 23");
-    assertThat(evaluateNumber("scrollY")).isGreaterThan(200);
-    assertThat(evaluateNumber("document.getElementById('error').getBoundingClientRect().top"))
+    browser.refreshPage();
+    browser.waitForText(
+        "This analyzer does not answer.", "This page is from", " s ago.", "21 to 23 of 23");
+    assertThat(browser.evaluateNumber("scrollY")).isGreaterThan(200);
+    assertThat(
+            browser.evaluateNumber("document.getElementById('error').getBoundingClientRect().top"))
         .isZero();
   }
 
@@ -218,11 +196,11 @@ class ConsoleTest {
           Json.MAPPER.writeValueAsString(
               Map.of("link", "core1", "reason", MARKUP, "duration_ms", 60_000)));
       browser.get("http://127.0.0.1:" + cluster.getHttpPort(0));
-      waitForText("Links in maintenance raise no alarm", "2023-11-14 22:14:25 UTC", MARKUP);
+      browser.waitForText("Links in maintenance raise no alarm", "2023-11-14 22:14:25 UTC", MARKUP);
 
-      sendKeys(By.linkText("core1"), Keys.ENTER);
+      browser.sendKeys(By.linkText("core1"), Keys.ENTER);
 
-      waitForText("Link core1 maintenance", MARKUP);
+      browser.waitForText("Link core1 maintenance", MARKUP);
     }
   }
 
@@ -238,17 +216,17 @@ class ConsoleTest {
       sendRoutes("https://" + address, writer, WATERMARK);
       cluster.publishWindow(0, raise("edge0"));
       browser.get("https://operator:" + readToken + "@" + address + "/#/link?id=edge0&sequence=1");
-      waitForText("Link edge0 alarm", "Safe to drain: No. It is the only link of host h0.");
+      browser.waitForText("Link edge0 alarm", "Safe to drain: No. It is the only link of host h0.");
 
-      sendKeys(By.name("comment"), "new optic" + Keys.ENTER);
-      waitForText("Not allowed: this request needs the write token.");
-      sendKeys(By.name("token"), "wrong" + Keys.ENTER);
-      waitForText("The token is not valid.");
+      browser.sendKeys(By.name("comment"), "new optic" + Keys.ENTER);
+      browser.waitForText("Not allowed: this request needs the write token.");
+      browser.sendKeys(By.name("token"), "wrong" + Keys.ENTER);
+      browser.waitForText("The token is not valid.");
       browser.findElement(By.name("token")).clear();
-      sendKeys(By.name("token"), writer.getToken() + Keys.ENTER);
-      waitForText("superseded: operator (new optic)");
-      refreshPage();
-      waitForText("Link edge0 suspect", "has not recovered");
+      browser.sendKeys(By.name("token"), writer.getToken() + Keys.ENTER);
+      browser.waitForText("superseded: operator (new optic)");
+      browser.refreshPage();
+      browser.waitForText("Link edge0 suspect", "has not recovered");
     }
   }
 
@@ -257,9 +235,7 @@ class ConsoleTest {
   void showsCaveatsAndWithholdsStaleFigures(boolean isSecure) throws Exception {
     Authority.issueCredentials(directory.resolve("credentials"), List.of("127.0.0.1"));
     Credentials writer = Credentials.load(directory.resolve("credentials/write"), Permission.WRITE);
-    browser.executeCdpCommand(
-        "Emulation.setDeviceMetricsOverride",
-        Map.of("width", 1200, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    browser.setWidth(TestBrowser.DESKTOP_WIDTH);
     try (TestCluster cluster =
         new TestCluster(directory, 1, isSecure ? "credentials: credentials/node" : "").start(0)) {
       String origin = (isSecure ? "https" : "http") + "://127.0.0.1:" + cluster.getHttpPort(0);
@@ -273,19 +249,19 @@ class ConsoleTest {
           raise("edge0"));
       browser.get(
           origin.replace("//", "//operator:" + writer.getToken() + "@") + "/#/link?id=edge0");
-      waitForText("Link edge0 alarm");
-      sendKeys(By.name("comment"), " " + Keys.ENTER);
-      waitForText("Enter a reason.");
-      sendKeys(By.name("comment"), "https://example.org/" + "x".repeat(300) + Keys.ENTER);
-      waitForText("superseded: operator");
+      browser.waitForText("Link edge0 alarm");
+      browser.sendKeys(By.name("comment"), " " + Keys.ENTER);
+      browser.waitForText("Enter a reason.");
+      browser.sendKeys(By.name("comment"), "https://example.org/" + "x".repeat(300) + Keys.ENTER);
+      browser.waitForText("superseded: operator");
       browser.executeScript("location.hash = '#/'");
-      waitForText(
+      browser.waitForText(
           "Muted links",
           "Yes. Three links remain.",
           "Caveat: The fault may be on core1.",
           "Coverage\n100.0%");
       assertThat(
-              evaluateNumber(
+              browser.evaluateNumber(
                   "Math.max(...[...document.querySelectorAll('td')].map(cell => cell.getBoundingClientRect().right))"))
           .isLessThan(1200);
 
@@ -293,11 +269,11 @@ class ConsoleTest {
           origin,
           writer,
           "{\"time_ms\":%d,\"watermark\":true}".formatted(System.currentTimeMillis()));
-      refreshPage();
-      waitForText("Coverage\nUnknown", "Records/s\nUnknown", "Unknown. No recent window");
+      browser.refreshPage();
+      browser.waitForText("Coverage\nUnknown", "Records/s\nUnknown", "Unknown. No recent window");
       assertThat(browser.findElement(By.tagName("body")).getText()).doesNotContain("Yes.");
       browser.executeScript("location.hash = '#/health'");
-      waitForText("The exporters' state is unknown");
+      browser.waitForText("The exporters' state is unknown");
     }
   }
 
@@ -310,14 +286,14 @@ class ConsoleTest {
       String pastWindow = "window_ms=" + TestCluster.FIRST_WINDOW_MS;
 
       browser.get("http://127.0.0.1:" + cluster.getHttpPort(0) + "/#/?" + pastWindow);
-      waitForText("Open alarms at");
+      browser.waitForText("Open alarms at");
       assertThat(browser.findElement(By.tagName("table")).getText())
           .contains("edge0")
           .doesNotContain("edge1");
       browser.executeScript("location.hash = '#/link?id=edge0&" + pastWindow + "'");
-      waitForText("Link edge0 alarm", "State at");
+      browser.waitForText("Link edge0 alarm", "State at");
       browser.executeScript("location.hash = '#/link?id=edge1'");
-      waitForText("Link edge1 alarm", "Evidence when the alarm was raised");
+      browser.waitForText("Link edge1 alarm", "Evidence when the alarm was raised");
       assertThat(browser.findElement(By.tagName("body")).getText())
           .doesNotContain("no notable evidence");
     }
@@ -333,14 +309,6 @@ class ConsoleTest {
       HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
       assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     }
-  }
-
-  private static void refreshPage() {
-    browser.executeScript("dispatchEvent(new Event('refresh'))");
-  }
-
-  private static double evaluateNumber(String expression) {
-    return ((Number) browser.executeScript("return " + expression)).doubleValue();
   }
 
   private static Details createCongestion(double utilization) {
@@ -379,16 +347,5 @@ class ConsoleTest {
                     List.of())),
             List.of(new LinkExplanation.Alternative("congestion", true, "load is 4%")));
     return new Details(List.of(explanation), 30, 0, Diagnostics.NONE);
-  }
-
-  private void waitForText(String... expected) throws Exception {
-    waitUntil(() -> browser.findElement(By.tagName("body")).getText().contains(expected[0]));
-    assertThat(browser.findElement(By.tagName("body")).getText())
-        .contains(expected)
-        .doesNotContain("undefined", "NaN");
-  }
-
-  private static void sendKeys(By locator, CharSequence keys) {
-    browser.findElement(locator).sendKeys(keys);
   }
 }

@@ -92,7 +92,7 @@ public final class HttpServer implements Closeable {
                       context
                           .contentType("application/yaml")
                           .result(HttpServer.class.getResourceAsStream("openapi.yaml")));
-              ConsoleEndpoints.register(routes);
+              ConsoleEndpoints.register(routes, node);
               new TopologyEndpoints(node).register(routes);
               new RouteEndpoints(node).register(routes);
               new LinkEndpoints(node).register(routes);

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds devices and links by a part of a name or an address, a prefix or a port, in any case; exact
- * matches first.
+ * Finds devices and links by a part of a name or an address, a prefix, a port or one of the {@link
+ * HostNames}, in any case; exact matches first.
  */
 public final class FabricSearch {
   private final Topology topology;
@@ -45,6 +45,10 @@ public final class FabricSearch {
       if (name.equalsIgnoreCase(query)) {
         exactDevices.set(device);
       }
+    }
+    // "tor3:7" is a port of tor3 if it has one, and otherwise a TCP port.
+    if (exactDevices.isEmpty() && PortSearch.findLinks(topology, query).findAny().isEmpty()) {
+      IntStream.of(HostNames.findDevices(topology, query)).forEach(exactDevices::set);
     }
   }
 
@@ -91,7 +95,7 @@ public final class FabricSearch {
         : Stream.ofNullable(topology.getDevice(device).address()).map(Prefix::ofAddress).toList();
   }
 
-  private static Optional<Prefix> parsePrefix(String text) {
+  static Optional<Prefix> parsePrefix(String text) {
     try {
       return Optional.of(Prefix.parseCompactForm(text));
     } catch (IllegalArgumentException notAPrefix) {

@@ -1,5 +1,5 @@
 const TIMEOUT_MS = 10_000;
-const NO_RESPONSE = 0;
+export const NO_RESPONSE = 0;
 
 /** No response, or one other than 2xx with the node's explanation as its message. */
 export class ApiError extends Error {
@@ -43,7 +43,7 @@ export function describeFailure(failure) {
   }
   switch (failure.status) {
     case NO_RESPONSE:
-      return "This analyzer does not answer. Any other analyzer serves the same console.";
+      return "This analyzer does not answer.";
     case 401:
       return "The token is not valid.";
     case 403:

@@ -3,9 +3,15 @@ import { describeFailure, getJson } from "./api.js";
 import { patchChildren } from "./dom-patch.js";
 import { createElement, getPageUrl, REFRESH_EVENT } from "./elements.js";
 import { renderDevice, renderSearch } from "./fabric-pages.js";
-import { formatAge, formatClock, formatPercent } from "./format.js";
+import { formatAge, formatClock } from "./format.js";
 import { renderHealth } from "./health-page.js";
 import { renderLink } from "./link-page.js";
+import {
+  isAnalyzerDown,
+  loadOtherAnalyzers,
+  showAnalyzerOutage,
+  showMonitoring,
+} from "./outage.js";
 import { renderOverview } from "./overview-page.js";
 import { resetPaging } from "./tables.js";
 
@@ -21,8 +27,6 @@ const PAGES = new Map([
 ]);
 
 const errorBanner = /** @type {HTMLElement} */ (document.getElementById("error"));
-const monitoringBanner = /** @type {HTMLElement} */ (document.getElementById("monitoring"));
-const monitoringText = /** @type {Element} */ (monitoringBanner.firstElementChild);
 const searchForm = /** @type {HTMLFormElement} */ (document.getElementById("search"));
 const page = /** @type {HTMLElement} */ (document.getElementById("page"));
 let latestRenderId = 0;
@@ -36,16 +40,6 @@ function showContent(content) {
   patchChildren(page, [...createElement("main", {}, content).childNodes]);
 }
 
-/** @type {(monitoring: Monitoring) => void} */
-function showMonitoring(monitoring) {
-  monitoringBanner.hidden = monitoring.status === "ok";
-  const extent =
-    monitoring.status === "none"
-      ? "No link is monitored"
-      : `Only ${formatPercent(monitoring.monitored_share)} of the links are monitored`;
-  patchChildren(monitoringText, [new Text(`${extent}: ${monitoring.gaps[0]?.summary}.`)]);
-}
-
 /** @type {() => Promise<void>} */
 async function renderPage() {
   const renderId = ++latestRenderId;
@@ -55,14 +49,18 @@ async function renderPage() {
   /** @type {Content | undefined} */
   let content;
   let error = "";
+  /** @type {ClusterStatus | undefined} */
+  let cluster;
+  const analyzersLoaded = loadOtherAnalyzers();
   try {
-    /** @type {ClusterStatus} */
-    const cluster = await getJson("cluster");
-    document.title = `${cluster.open_alarm_count > 0 ? `(${cluster.open_alarm_count}) ` : ""}Waveline`;
-    showMonitoring(cluster.monitoring);
+    cluster = /** @type {ClusterStatus} */ (
+      await getJson("cluster").finally(() => analyzersLoaded)
+    );
+    if (renderId === latestRenderId) showMonitoring(cluster);
     content = await (PAGES.get(path) ?? renderOverview)(new URLSearchParams(query), cluster);
   } catch (failure) {
     error = describeFailure(failure);
+    if (renderId === latestRenderId && !cluster && isAnalyzerDown(failure)) showAnalyzerOutage();
   }
   if (renderId !== latestRenderId) return;
   if (hash !== shownHash) {
