@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** The logged {@link Command.SkipWindows} decisions. A decision precedes its windows' commits. */
 public final class SkippedWindows implements SnapshotPart {
   /**
-   * A run is the consecutive windows that are analyzed after a span. It covers at least an active
-   * timeout of 10 s, so that every long flow has a record in it (journal/decisions/overload.md).
+   * A run is the consecutive windows that are analyzed after a span. It outlasts an active timeout
+   * of 10 s and the export delay, so that every long flow has a record in it
+   * (journal/decisions/overload.md).
    */
-  private static final int MIN_RUN_WINDOW_COUNT = 2;
+  private static final int MIN_RUN_WINDOW_COUNT = 3;
 
   private static final int MAX_RUN_WINDOW_COUNT = 4;
 
