@@ -94,20 +94,26 @@ final class Densities {
     }
     float[] density = spreadCounts(sparseCounts, SPREAD_DECAY, 1);
     float scale = 1 / (sumCounts(histogram) + priorCount);
-    float previous = 0;
     for (int bin = 0; bin < BIN_COUNT; bin++) {
       int priorBin = bin - priorOffset;
       float count =
           density[bin]
               + (histogram[bin] - sparseCounts[bin])
               + (priorBin >= 0 && priorBin < BIN_COUNT ? priorCount * prior[priorBin] : 0);
-      previous = Math.max(MIN_DENSITY + scale * count, MIN_DECAY * previous);
-      density[bin] = previous;
+      density[bin] = MIN_DENSITY + scale * count;
     }
-    for (int bin = BIN_COUNT - 2; bin >= 0; bin--) {
-      density[bin] = Math.max(density[bin], MIN_DECAY * density[bin + 1]);
-    }
+    limitDecay(density, 0, 1);
+    limitDecay(density, BIN_COUNT - 1, -1);
     return density;
+  }
+
+  /** The limit rarely applies, so a branch is faster than a chain of maxima. */
+  private static void limitDecay(float[] density, int firstBin, int step) {
+    for (int bin = firstBin; bin != BIN_COUNT - 1 - firstBin; bin += step) {
+      if (density[bin + step] < MIN_DECAY * density[bin]) {
+        density[bin + step] = MIN_DECAY * density[bin];
+      }
+    }
   }
 
   /** Convolves {@code counts} with a two-sided geometric kernel whose sum is {@code scale}. */

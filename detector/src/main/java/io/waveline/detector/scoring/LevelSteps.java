@@ -41,11 +41,14 @@ public record LevelSteps(int shift, int median, int[] steps) {
   private static final float FAR_DECAY = 0.96f;
   private static final float FAR_WEIGHT = 0.4f;
 
+  /** An entry of a ranking has its bin in place of the lowest bits of its ratio. */
+  private static final int BIN_MASK = 0xff;
+
   /** {@code density} is the positive healthy probability of each bin, without the shift. */
   static LevelSteps rankThroughputs(float[] density, int median, int shift) {
     int binCount = Math.clamp(median / UNITS_PER_BIN, 0, BIN_COUNT - 1);
     float[] masses = widenForShift(density, binCount, -shift / UNITS_PER_BIN);
-    long[] ranking = new long[binCount];
+    int[] ranking = new int[binCount];
     float near = 0;
     float far = 0;
     for (int bin = BIN_COUNT - 1; bin >= 0; bin--) {
@@ -54,17 +57,25 @@ public record LevelSteps(int shift, int median, int[] steps) {
       far = FAR_DECAY * far + source;
       if (bin < binCount) {
         float inverseRatio = masses[bin] / (near + FAR_WEIGHT * far);
-        ranking[bin] = (long) Float.floatToRawIntBits(inverseRatio) << Integer.SIZE | bin;
+        insertEntry(ranking, bin, (Float.floatToRawIntBits(inverseRatio) & ~BIN_MASK) | bin);
       }
     }
-    Arrays.sort(ranking);
     double[] precedingMasses = new double[binCount];
     double mass = 0;
-    for (long entry : ranking) {
-      precedingMasses[(int) entry] = mass;
-      mass += masses[(int) entry];
+    for (int entry : ranking) {
+      precedingMasses[entry & BIN_MASK] = mass;
+      mass += masses[entry & BIN_MASK];
     }
     return new LevelSteps(shift, median, createSteps(masses, precedingMasses, median, shift));
+  }
+
+  /** Sorts {@code entry} into the entries after {@code start}. Most arrive in descending order. */
+  private static void insertEntry(int[] ranking, int start, int entry) {
+    int index = start;
+    for (; index + 1 < ranking.length && ranking[index + 1] < entry; index++) {
+      ranking[index] = ranking[index + 1];
+    }
+    ranking[index] = entry;
   }
 
   /** A general slowdown may spare paced flows, which then lie higher relative to the median. */
@@ -85,7 +96,11 @@ public record LevelSteps(int shift, int median, int[] steps) {
     int level = 0;
     for (int bin = masses.length - 1; bin >= 0; bin--) {
       int top = (bin + 1) * UNITS_PER_BIN;
-      while (top > bin * UNITS_PER_BIN) {
+      boolean keepsLevel =
+          precedingMasses[bin] >= Severity.getTailProbability(level + 1)
+              && precedingMasses[bin] + masses[bin] <= Severity.getTailProbability(level)
+              && top <= median - MIN_DEPTHS[level] * UNITS_PER_OCTAVE;
+      while (!keepsLevel && top > bin * UNITS_PER_BIN) {
         int next = Severity.TAIL_LEVEL_COUNT;
         int end = bin * UNITS_PER_BIN;
         for (; next > 0; next--) {

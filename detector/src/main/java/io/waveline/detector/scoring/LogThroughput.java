@@ -49,13 +49,26 @@ public final class LogThroughput {
     return findValueAtRank(histogram, sumCounts(histogram) / 2.0);
   }
 
-  /** Adds {@code source}, moved by {@code binOffset} bins, to {@code target}. */
+  /**
+   * Adds {@code source}, moved by {@code binOffset} bins, to {@code target}. What would leave the
+   * scale is added to the bin at its end.
+   */
   static void addShifted(float[] source, int binOffset, float[] target) {
-    for (int bin = 0; bin < source.length; bin++) {
-      if (source[bin] != 0) {
-        target[Math.clamp((long) bin + binOffset, 0, target.length - 1)] += source[bin];
-      }
+    int start = Math.clamp(-(long) binOffset, 0, BIN_COUNT);
+    int end = Math.clamp(BIN_COUNT - (long) binOffset, 0, BIN_COUNT);
+    target[0] += sumRange(source, 0, start);
+    target[BIN_COUNT - 1] += sumRange(source, end, BIN_COUNT);
+    for (int bin = start; bin < end; bin++) {
+      target[bin + binOffset] += source[bin];
     }
+  }
+
+  private static float sumRange(float[] histogram, int start, int end) {
+    float total = 0;
+    for (int bin = start; bin < end; bin++) {
+      total += histogram[bin];
+    }
+    return total;
   }
 
   /** The inverse of {@link #encode}. */
