@@ -303,15 +303,13 @@ public final class FlowMessage {
         UNCONFIRMED_TEMPLATE | PARTIAL_DROP_COUNT | (hasLeaseToken() ? 0 : RECENT_REDEFINITION);
     boolean hasOptionalField =
         (getFlags() & HAS_UPTIME) != 0 && getProtocol() != ExportProtocol.SFLOW5;
-    if ((getFlags() & senderStateFlags) == 0 && !hasOptionalField) {
-      return ContentHash.of(data, offset + 1, getLength() - 1);
-    }
     int restOffset = getUptimeOffset() + (hasOptionalField ? Integer.BYTES : 0);
     scratch.clear();
     scratch.writeRaw(data, offset, getUptimeOffset() - offset);
-    scratch.writeRaw(data, restOffset, offset + getLength() - restOffset);
+    int restLength = offset + getLength() - restOffset;
+    scratch.writeLong(FlowMessageWriter.hashPayload(data, restOffset, restLength));
     byte[] content = scratch.getBuffer();
-    LittleEndian.putInt(content, 0, scratch.size() << 8);
+    LittleEndian.putInt(content, 0, restLength << 8);
     content[FLAGS_OFFSET] &= (byte) ~(senderStateFlags | (hasOptionalField ? HAS_UPTIME : 0));
     return ContentHash.of(content, 1, scratch.size() - 1);
   }

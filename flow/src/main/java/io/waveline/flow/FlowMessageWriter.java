@@ -14,7 +14,6 @@ public final class FlowMessageWriter {
   private static final int MAX_HEADER_LENGTH = MessageLayout.EXPORTER_OFFSET + 62;
 
   private final FlowMessage message = new FlowMessage();
-  private final CRC32C crc = new CRC32C();
   private final RowWriter rows = new RowWriter();
   private final List<InterfaceCounters> counters = new ArrayList<>();
   private final List<DropNotification> drops = new ArrayList<>();
@@ -192,11 +191,11 @@ public final class FlowMessageWriter {
       }
     }
     if (recordCount > 0) {
+      length = rows.writeTo(buffer, length);
       flags |=
           IpAddress.isIpv4(rows.getBaseHigh(), rows.getBaseLow())
               ? 0
               : MessageLayout.IPV6_ADDRESS_BASE;
-      length = rows.writeTo(buffer, length);
       LittleEndian.putLong(buffer, length, rows.getAttributeBase());
       length = writeAddress(length + Long.BYTES, rows.getBaseHigh(), rows.getBaseLow());
     }
@@ -231,13 +230,13 @@ public final class FlowMessageWriter {
   }
 
   /** Returns the payload hash of a datagram: the CRC-32C of each half, which the CPU computes. */
-  public long hashPayload(byte[] data, int offset, int length) {
+  public static long hashPayload(byte[] data, int offset, int length) {
     int half = length / 16 * 8;
     return computeCrc(data, offset, half) << 32 | computeCrc(data, offset + half, length - half);
   }
 
-  private long computeCrc(byte[] data, int offset, int length) {
-    crc.reset();
+  private static long computeCrc(byte[] data, int offset, int length) {
+    CRC32C crc = new CRC32C();
     crc.update(data, offset, length);
     return crc.getValue();
   }

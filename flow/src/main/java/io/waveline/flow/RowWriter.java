@@ -28,8 +28,8 @@ import java.util.Arrays;
 /** Stages the records of one message, and packs them once the width of each field is known. */
 final class RowWriter {
   // The staged words of a row. The narrow fields share a word, each at a multiple of 8 bits.
-  // Until convertNumbers, the age, the mantissas and the exponents hold the end, the start and the
-  // resolution.
+  // Until convertRows, the age, the mantissas and the exponents hold the end, the start and the
+  // resolution, and the addresses are not relative to their base.
   private static final int SOURCE_WORD = 0;
   private static final int DESTINATION_WORD = 1;
   private static final int ATTRIBUTES_WORD = 2;
@@ -57,6 +57,7 @@ final class RowWriter {
 
   private long[] words = new long[64 * WORD_COUNT];
   private long[] rareWords = new long[words.length];
+  private boolean hasRareWords;
   private int rowCount;
   private int convertedRowCount;
   private int reverseRowCount;
@@ -68,9 +69,10 @@ final class RowWriter {
 
   void start(long exportTimeMs) {
     this.exportTimeMs = exportTimeMs;
-    if ((sourceHighBits | destinationHighBits | tcpSequenceBits) != 0) {
+    if (hasRareWords) {
       Arrays.fill(rareWords, 0, rowCount * WORD_COUNT, 0);
     }
+    hasRareWords = false;
     rowCount = 0;
     reverseRowCount = 0;
     recordFlags = 0;
@@ -86,15 +88,10 @@ final class RowWriter {
     if (row == words.length) {
       growArrays();
     }
-    if (row == 0) {
-      baseHigh = record.sourceHigh;
-      baseLow = record.sourceLow;
-    }
-
     long[] words = this.words;
     words[row + PACKETS_WORD] = record.packets;
-    words[row + SOURCE_WORD] = record.sourceLow ^ baseLow;
-    words[row + DESTINATION_WORD] = record.destinationLow ^ baseLow;
+    words[row + SOURCE_WORD] = record.sourceLow;
+    words[row + DESTINATION_WORD] = record.destinationLow;
     words[row + ATTRIBUTES_WORD] = packAttributes(record);
     words[row + AGE_WORD] = record.endUs;
     words[row + PORTS_AND_EXPONENTS_WORD] =
@@ -105,15 +102,12 @@ final class RowWriter {
         Integer.toUnsignedLong(record.ingressIfindex) | (long) record.egressIfindex << 32;
     words[row + MANTISSAS_WORD] = record.startUs;
     words[row + OCTETS_WORD] = record.octets;
-    if (((record.sourceHigh ^ baseHigh)
-            | (record.destinationHigh ^ baseHigh)
-            | record.tcpSequence
-            | record.sampleDetails)
+    if ((record.sourceHigh | record.destinationHigh | record.tcpSequence | record.sampleDetails)
         != 0) {
       stageRareWords(
           row,
-          record.sourceHigh ^ baseHigh,
-          record.destinationHigh ^ baseHigh,
+          record.sourceHigh,
+          record.destinationHigh,
           Integer.toUnsignedLong(record.tcpSequence) | (long) record.sampleDetails << Integer.SIZE);
     }
   }
@@ -139,6 +133,7 @@ final class RowWriter {
     return tcpSequenceBits >>> Integer.SIZE != 0;
   }
 
+  /** The bases are valid after {@link #writeTo}. */
   long getBaseHigh() {
     return baseHigh;
   }
@@ -158,9 +153,7 @@ final class RowWriter {
 
   /** Writes the widths, the rows and the mantissas, and returns the offset after them. */
   int writeTo(byte[] buffer, int offset) {
-    for (int row = convertedRowCount; row < rowCount; row++) {
-      convertNumbers(words, row * WORD_COUNT);
-    }
+    convertRows(convertedRowCount * WORD_COUNT, rowCount * WORD_COUNT);
     convertedRowCount = rowCount;
     writeWidths(buffer, offset);
     boolean isNarrow =
@@ -352,16 +345,41 @@ final class RowWriter {
             << SAMPLING_SHIFT;
   }
 
-  /** Replaces the times of a row with its age, its time unit, its exponents and its mantissas. */
-  private void convertNumbers(long[] words, int row) {
+  /** Each loop is short enough to keep its values in registers. */
+  private void convertRows(int start, int end) {
+    long[] words = this.words;
+    if (start == 0) {
+      baseHigh = rareWords[SOURCE_HIGH_WORD];
+      baseLow = words[SOURCE_WORD];
+    }
+    for (int row = start; row < end; row += WORD_COUNT) {
+      words[row + SOURCE_WORD] ^= baseLow;
+      words[row + DESTINATION_WORD] ^= baseLow;
+      convertTimes(words, row);
+    }
+    for (int row = start; row < end; row += WORD_COUNT) {
+      convertNumbers(words, row);
+    }
+    for (int row = start; hasRareWords && row < end; row += WORD_COUNT) {
+      rareWords[row + SOURCE_HIGH_WORD] ^= baseHigh;
+      rareWords[row + DESTINATION_HIGH_WORD] ^= baseHigh;
+      sourceHighBits |= rareWords[row + SOURCE_HIGH_WORD];
+      destinationHighBits |= rareWords[row + DESTINATION_HIGH_WORD];
+    }
+  }
+
+  /** Replaces the times of a row with its age, its duration and its time unit. */
+  private void convertTimes(long[] words, int row) {
     long endUs = words[row + AGE_WORD];
     long startUs = words[row + MANTISSAS_WORD];
-    long ports = words[row + PORTS_AND_EXPONENTS_WORD];
     long unitCode = 0;
     long age = 0;
     long duration = 0;
     // A start after the end, beyond rounding, means that the times are exchanged or invalid.
-    int resolutionUs = startUs - endUs > FlowRecord.MILLISECONDS ? 0 : (int) (ports >>> 32);
+    int resolutionUs =
+        startUs - endUs > FlowRecord.MILLISECONDS
+            ? 0
+            : (int) (words[row + PORTS_AND_EXPONENTS_WORD] >>> 32);
     if (resolutionUs == FlowRecord.MILLISECONDS) {
       unitCode = 2;
       age = exportTimeMs - endUs / 1000;
@@ -375,39 +393,34 @@ final class RowWriter {
       age = exportTimeMs / 1000 - endUs / 1_000_000;
       duration = endUs / 1_000_000 - startUs / 1_000_000;
     }
-
-    long exponents =
-        stageMantissas(
-            row,
-            getSuccessor(words[row + OCTETS_WORD]),
-            getSuccessor(words[row + PACKETS_WORD]),
-            Math.max(0, duration) + 1);
     words[row + ATTRIBUTES_WORD] |= unitCode << RESOLUTION_SHIFT;
     words[row + AGE_WORD] = (age << 1) ^ (age >> 63);
-    words[row + PORTS_AND_EXPONENTS_WORD] = (ports & 0xffffffffL) | exponents << 32;
+    words[row + MANTISSAS_WORD] = duration & ~(duration >> 63);
   }
 
-  /** Numbers are stored plus one, so that each has a highest set bit. */
-  private static long getSuccessor(long counter) {
-    return (counter < 0 ? Long.MAX_VALUE : counter) + 1;
-  }
-
-  /** Returns the exponents, one in each byte. */
-  private int stageMantissas(int row, long octets, long packets, long duration) {
-    int octetsExponent = getExponent(octets);
-    int packetsExponent = getExponent(packets);
-    int durationExponent = getExponent(duration);
-    int width = octetsExponent + packetsExponent + durationExponent;
-    // Each subtraction cancels the highest bit of the number below it.
-    long mantissas =
-        octets
-            + ((packets - 1 + ((duration - 1) << packetsExponent)) << octetsExponent)
-            - (1L << width);
-    words[row + MANTISSAS_WORD] = mantissas << Byte.SIZE | width;
-    if (width > MAX_SINGLE_ACCESS_BITS) {
-      stageWideMantissas(row, octets, packets, duration);
+  /** Numbers are stored plus one, so that each has a highest set bit, which is its exponent. */
+  private void convertNumbers(long[] words, int row) {
+    long octets = words[row + OCTETS_WORD];
+    long packets = words[row + PACKETS_WORD];
+    long duration = words[row + MANTISSAS_WORD];
+    if ((octets | packets) < 0) {
+      octets = octets < 0 ? Long.MAX_VALUE : octets;
+      packets = packets < 0 ? Long.MAX_VALUE : packets;
     }
-    return octetsExponent | packetsExponent << 8 | durationExponent << 16;
+    int octetsExponent = getExponent(octets + 1);
+    int packetsExponent = getExponent(packets + 1);
+    int durationExponent = getExponent(duration + 1);
+    int width = octetsExponent + packetsExponent + durationExponent;
+    if (width > MAX_SINGLE_ACCESS_BITS) {
+      stageWideMantissas(row, octets + 1, packets + 1, duration + 1);
+    }
+    // The highest bit of each number adds the one to the number above it.
+    long mantissas =
+        octets + 1 + ((packets + (duration << packetsExponent)) << octetsExponent) - (1L << width);
+    words[row + MANTISSAS_WORD] = mantissas << Byte.SIZE | width;
+    words[row + PORTS_AND_EXPONENTS_WORD] =
+        (words[row + PORTS_AND_EXPONENTS_WORD] & 0xffffffffL)
+            | (long) (octetsExponent | packetsExponent << 8 | durationExponent << 16) << 32;
   }
 
   private void stageWideMantissas(int row, long octets, long packets, long duration) {
@@ -420,13 +433,12 @@ final class RowWriter {
     rareWords[row + SOURCE_HIGH_WORD] = sourceHigh;
     rareWords[row + DESTINATION_HIGH_WORD] = destinationHigh;
     rareWords[row + TCP_SEQUENCE_WORD] = sampleFields;
-    sourceHighBits |= sourceHigh;
-    destinationHighBits |= destinationHigh;
+    hasRareWords = true;
     tcpSequenceBits |= sampleFields;
   }
 
   private static int getExponent(long successor) {
-    return 63 - Long.numberOfLeadingZeros(successor);
+    return 63 ^ Long.numberOfLeadingZeros(successor);
   }
 
   private static byte getWidth(long bits) {

@@ -3,13 +3,17 @@ package io.waveline.window;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
 /** References to messages in their batches, each with the switch that exported it. */
 public final class MessageList {
   private final List<byte[]> batches = new ArrayList<>();
-  private final IntArrayList offsets = new IntArrayList();
+
+  /** By message: the index of its batch in the high half, and its offset there. */
+  private final LongArrayList locations = new LongArrayList();
+
   private final IntArrayList exporterSwitches = new IntArrayList();
 
   private final IntArrayList polledIndexes = new IntArrayList();
@@ -29,7 +33,7 @@ public final class MessageList {
   }
 
   public int size() {
-    return offsets.size();
+    return locations.size();
   }
 
   /** Appends {@code message} without copying it. */
@@ -37,26 +41,33 @@ public final class MessageList {
     if (message.getProtocol() == ExportProtocol.POLLED_COUNTERS) {
       polledIndexes.add(size());
     }
-    batches.add(message.getData());
-    offsets.add(message.getOffset());
+    locations.add(locateMessage(message));
     exporterSwitches.add(exporterSwitch);
     mayHaveSampleDetails |= message.mayHaveSampleDetails();
   }
 
   /** Replaces message {@code index} by another {@code copy} of it. */
   public void replaceMessage(int index, FlowMessage copy) {
-    batches.set(index, copy.getData());
-    offsets.set(index, copy.getOffset());
+    locations.set(index, locateMessage(copy));
     mayHaveSampleDetails |= copy.mayHaveSampleDetails();
   }
 
   /** Points {@code flyweight} at message {@code index} and returns it. */
   public FlowMessage getMessage(int index, FlowMessage flyweight) {
-    return flyweight.wrap(batches.get(index), offsets.getInt(index));
+    long location = locations.getLong(index);
+    return flyweight.wrap(batches.get((int) (location >>> Integer.SIZE)), (int) location);
   }
 
   /** Returns the switch that exported message {@code index}, or {@code Topology.NONE}. */
   public int getExporterSwitch(int index) {
     return exporterSwitches.getInt(index);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Batches are told apart by identity.
+  private long locateMessage(FlowMessage message) {
+    if (batches.isEmpty() || batches.getLast() != message.getData()) {
+      batches.add(message.getData());
+    }
+    return (batches.size() - 1L) << Integer.SIZE | message.getOffset();
   }
 }

@@ -76,7 +76,6 @@ public final class CountScan {
   private final int[] ackOnlyCounts = new int[CAPACITY];
   private final int[] sourceHops = new int[CAPACITY];
   private final int[] destinationHops = new int[CAPACITY];
-  private final int[] longRows = new int[CAPACITY];
 
   private boolean isSummarized;
 
@@ -205,7 +204,7 @@ public final class CountScan {
     }
     checkPaths(batch.size());
     packCounts(rowCount);
-    countLongRecords(selectLongRecords(rowCount));
+    countLongRecords(traits.longRecords.count);
 
     outliers.recordOutliers(counters, recordIncrements, loadCounts);
     weighIncrements(batch.size());
@@ -394,19 +393,9 @@ public final class CountScan {
     return evidenceCounts[row] & ~scorer.scoredCounts[row];
   }
 
-  private int selectLongRecords(int rowCount) {
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int isLong = traits.testTrait(row, LONG);
-      longRows[count] = row;
-      count += isLong;
-    }
-    return count;
-  }
-
   private void countLongRecords(int count) {
     for (int position = 0; position < count; position++) {
-      int row = longRows[position];
+      int row = traits.longRecords.rows[position];
       tally.addLongRecord(
           chunks.exporters[row],
           columns.endUs[row] - columns.startUs[row],

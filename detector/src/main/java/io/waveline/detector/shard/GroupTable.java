@@ -11,7 +11,6 @@ import io.waveline.fabric.tracing.FlowBatch;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Arrays;
 
@@ -25,7 +24,7 @@ final class GroupTable {
 
   private static final int SIZE_CLASS_COUNT = GroupKey.LONG_RECORD_CLASS + 1;
 
-  private static final int CACHE_BITS = 12;
+  private static final int CACHE_BITS = 14;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final ThresholdTable source;
@@ -42,15 +41,11 @@ final class GroupTable {
   private LevelSteps[] entries = {};
   private int[] firstThresholds = {};
 
-  private long[] stepSummaries = {};
+  private final LevelTables levelTables = new LevelTables();
   private int[] counts = {};
 
-  // Temporary columns.
-  private final int[] indexes = new int[FlowBatch.CAPACITY];
-  private final long[] words = new long[FlowBatch.CAPACITY];
-
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
-  private int prefetchSum;
+  /** By row: its slot in the cache of keys. */
+  private final int[] slots = new int[FlowBatch.CAPACITY];
 
   GroupTable(ThresholdTable source) {
     this.source = source;
@@ -69,16 +64,29 @@ final class GroupTable {
   /** Does {@link #getOrCreateGroup} for columns, with a direct-mapped cache of the keys. */
   void findGroups(long[] keys, int[] sizeClasses, int count, int[] groups) {
     for (int row = 0; row < count; row++) {
-      long key = keys[row];
-      int slot = (int) ((key * HASH_MULTIPLIER) >>> -CACHE_BITS);
+      slots[row] = (int) ((keys[row] * HASH_MULTIPLIER) >>> -CACHE_BITS);
+    }
+    for (int row = findCachedGroups(keys, sizeClasses, 0, count, groups);
+        row < count;
+        row = findCachedGroups(keys, sizeClasses, row + 1, count, groups)) {
+      groups[row] = getOrCreateGroup(keys[row], sizeClasses[row]);
+      cachedKeys[slots[row]] = keys[row];
+      cachedRowOffsets[slots[row]] = rowOffsetsByKey.get(keys[row]);
+    }
+  }
+
+  /** Returns the first row that misses the cache. A call in this loop would spill its registers. */
+  private int findCachedGroups(
+      long[] keys, int[] sizeClasses, int firstRow, int count, int[] groups) {
+    for (int row = firstRow; row < count; row++) {
+      int slot = slots[row];
       int group = groupsBySizeClass[cachedRowOffsets[slot] + sizeClasses[row]];
-      if (cachedKeys[slot] != key || group < 0) {
-        group = getOrCreateGroup(key, sizeClasses[row]);
-        cachedKeys[slot] = key;
-        cachedRowOffsets[slot] = rowOffsetsByKey.get(key);
+      if (cachedKeys[slot] != keys[row] || group < 0) {
+        return row;
       }
       groups[row] = group;
     }
+    return count;
   }
 
   /** Reads the value below which a record may be an outlier of each group. */
@@ -98,64 +106,18 @@ final class GroupTable {
     return (difference | -difference) >>> 31;
   }
 
-  /**
-   * Does {@link #findLevel} for the listed rows, which are below their first thresholds. Nearly all
-   * of them are above the third, so that a summary of one word decides without a branch.
-   */
+  /** Does {@link #findLevel} for the listed rows. */
   void findLevels(
       int[] groups, int[] values, int[] corrections, int[] rows, int count, int[] levels) {
     for (int position = 0; position < count; position++) {
-      words[position] = stepSummaries[groups[rows[position]]];
-    }
-    int deepCount = 0;
-    for (int position = 0; position < count; position++) {
       int row = rows[position];
-      long summary = words[position];
-      int value = values[row];
-      int isSecondStep = (value - (short) summary) >>> 31;
-      levels[row] = (int) (summary >>> (48 + Byte.SIZE * isSecondStep)) & LevelSteps.LEVEL_MASK;
-      indexes[deepCount] = row;
-      deepCount +=
-          ((value - (short) (summary >> 16)) | (value - corrections[row] - (short) (summary >> 32)))
-              >>> 31;
-    }
-    prefetchSteps(groups, indexes, deepCount);
-    for (int position = 0; position < deepCount; position++) {
-      int row = indexes[position];
       levels[row] = findLevel(groups[row], values[row], corrections[row]);
     }
   }
 
-  /**
-   * Returns, from the lowest bits: the second, the third and the paced threshold in 16 bits each,
-   * and the levels of the first two steps in 8 bits each.
-   */
-  private static long summarizeSteps(LevelSteps entry) {
-    int[] steps = Arrays.copyOf(entry.steps(), 3);
-    Arrays.fill(
-        steps, Math.min(entry.steps().length, 3), 3, Short.MIN_VALUE << LevelSteps.LEVEL_BITS);
-    return (steps[1] >> LevelSteps.LEVEL_BITS & 0xffffL)
-        | (steps[2] >> LevelSteps.LEVEL_BITS & 0xffffL) << 16
-        | (entry.getPacedThreshold() & 0xffffL) << 32
-        | (long) (steps[0] & LevelSteps.LEVEL_MASK) << 48
-        | (long) (steps[1] & LevelSteps.LEVEL_MASK) << 56;
-  }
-
-  /**
-   * Brings what {@link #findLevel} reads for the listed rows into the cache, with overlapping
-   * misses.
-   */
-  private void prefetchSteps(int[] groups, int[] rows, int count) {
-    int sum = 0;
-    for (int position = 0; position < count; position++) {
-      sum += entries[groups[rows[position]]].steps().length;
-    }
-    prefetchSum = sum;
-  }
-
   /** {@code correction} is what was added to the measured log throughput to give {@code value}. */
   int findLevel(int group, int value, int correction) {
-    return entries[group].findLevel(value, value - correction);
+    return levelTables.findLevel(group, value, value - correction);
   }
 
   /** Returns the index of the histogram counter for {@code value}. */
@@ -219,8 +181,7 @@ final class GroupTable {
 
     counts = IntArrays.grow(counts, (group + 1) * BIN_COUNT);
     entries[group] = group == NO_GROUP ? LevelSteps.NONE : source.findEntry(key);
-    stepSummaries = LongArrays.grow(stepSummaries, group + 1);
-    stepSummaries[group] = summarizeSteps(entries[group]);
+    levelTables.addGroup(entries[group]);
     firstThresholds[group] = entries[group].getFirstThreshold();
 
     return group;

@@ -14,6 +14,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
@@ -41,6 +42,7 @@ final class MeteringPoints {
   private final Int2ObjectMap<ExporterCorrection> corrections;
   private final RecordColumns columns;
   private final int[] exporters;
+  private final IntArrayList runStarts;
   private final RecordTraits traits;
   private final RecordScorer scorer;
 
@@ -68,6 +70,7 @@ final class MeteringPoints {
     layout = FabricLayout.of(topology);
     columns = chunks.columns;
     exporters = chunks.exporters;
+    runStarts = chunks.runStarts;
     exporterFlags = new byte[topology.getSwitchCount() + 1];
     corrections.forEach(
         (int device, ExporterCorrection correction) ->
@@ -85,16 +88,17 @@ final class MeteringPoints {
     countLaterRows(tally);
     computeCounts(rowCount);
     boolean hasUnknownSizes = (traits.getRecordFlags() & UnknownLoadScan.UNKNOWN_SIZE_FLAGS) != 0;
-    for (int firstRow = 0; firstRow < rowCount; ) {
+    for (int run = 1; run < runStarts.size(); run++) {
+      int firstRow = runStarts.getInt(run - 1);
+      int endRow = runStarts.getInt(run);
       long[] counts = tally.getExporterRow(exporters[firstRow]);
-      int endRow = countExporterRows(firstRow, rowCount, counts);
+      countExporterRows(firstRow, endRow, counts);
       if (hasUnknownSizes || corrections.get(exporters[firstRow]).intervalFactor() > 1) {
         countUnknownLongFlows(firstRow, endRow, tally);
       }
       if ((exporterFlags[exporters[firstRow] + 1] & ExporterCorrection.MAY_REPEAT_OWN_FLOWS) != 0) {
         sketchOwnFlows(firstRow, endRow, counts);
       }
-      firstRow = endRow;
     }
   }
 
@@ -227,25 +231,22 @@ final class MeteringPoints {
     }
   }
 
-  /** Counts the rows from {@code firstRow} on that have its exporter, and returns their end. */
-  private int countExporterRows(int firstRow, int rowCount, long[] counts) {
+  private void countExporterRows(int firstRow, int endRow, long[] counts) {
     long packedCounts = 0;
     long octets = 0;
     long intervals = 0;
-    int row = firstRow;
-    for (int exporter = exporters[row]; row < rowCount && exporters[row] == exporter; row++) {
+    for (int row = firstRow; row < endRow; row++) {
       packedCounts += countWords[row];
       octets += outboundOctets[row];
       intervals += traits.samplingIntervals[row] & -outboundCounts[row];
     }
     long descendingCount = DESCENDING.unpackValue(packedCounts);
-    counts[0] += row - firstRow - descendingCount;
+    counts[0] += endRow - firstRow - descendingCount;
     counts[ExporterCounts.DESCENDING_ADDRESSES] += descendingCount;
     counts[ExporterCounts.OUTBOUND_RECORDS] += OUTBOUND.unpackValue(packedCounts);
     counts[ExporterCounts.OWN_RESPONSES] += RESPONSES.unpackValue(packedCounts);
     counts[ExporterCounts.OUTBOUND_OCTETS] += octets;
     counts[ExporterCounts.OUTBOUND_INTERVALS] += intervals;
-    return row;
   }
 
   /** Returns 1 for data from a service port, and otherwise 0. */

@@ -6,6 +6,7 @@ import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.RecordColumns;
 import io.waveline.flow.RecordUnpacker;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,6 +20,9 @@ final class RecordChunks {
   final int[] exporters = new int[CAPACITY];
 
   final long[] exportTimesMs = new long[CAPACITY];
+
+  /** The first row of each run of rows with one exporter, followed by the number of rows. */
+  final IntArrayList runStarts = new IntArrayList();
 
   /** The rows of the messages that were added as sampled. */
   final BitSet sampledRows = new BitSet(CAPACITY);
@@ -74,10 +78,12 @@ final class RecordChunks {
   }
 
   private void consumeChunk() {
+    runStarts.add(columns.size);
     normalizer.normalizeChunk(columns, messages.subList(0, messageCount), exportTimesMs);
     chunkConsumer.run();
     columns.clear();
     sampledRows.clear();
+    runStarts.clear();
     messageCount = 0;
     unpacker = columns.startUnpacking(CAPACITY);
   }
@@ -92,6 +98,9 @@ final class RecordChunks {
     rows.exporter = exporter;
     rows.exportUs = 1000 * message.getExportTimeMs();
     rows.isSflow = message.getProtocol() == ExportProtocol.SFLOW5;
+    if (firstRow == 0 || exporters[firstRow - 1] != exporter) {
+      runStarts.add(firstRow);
+    }
     Arrays.fill(exporters, firstRow, columns.size, exporter);
     Arrays.fill(exportTimesMs, firstRow, columns.size, message.getExportTimeMs());
     if (isSampled) {

@@ -71,7 +71,7 @@ final class RecordNormalizer {
   private final UnknownLoadScan unknownLoads;
   private final double maxOctetsPerUs;
   private final long[] margins = new long[CAPACITY];
-  private final int[] selectedRows = new int[CAPACITY];
+  private final RowSelection selection = new RowSelection();
 
   /** A record with at most this many octets has a possible rate, whatever its duration. */
   private final long maxUncheckedOctets;
@@ -118,8 +118,8 @@ final class RecordNormalizer {
     int count = selectNegativeMargins(columns.size);
     int position = 0;
     for (MessageRows message : messages) {
-      for (; position < count && selectedRows[position] < message.endRow; position++) {
-        inspectRecord(columns, message, selectedRows[position]);
+      for (; position < count && selection.rows[position] < message.endRow; position++) {
+        inspectRecord(columns, message, selection.rows[position]);
       }
       applyCorrection(columns, message);
     }
@@ -195,12 +195,10 @@ final class RecordNormalizer {
   }
 
   private int selectNegativeMargins(int rowCount) {
-    int count = 0;
     for (int row = 0; row < rowCount; row++) {
-      selectedRows[count] = row;
-      count += (int) (margins[row] >>> 63);
+      selection.marks[row] = (byte) (margins[row] >>> 63);
     }
-    return count;
+    return selection.selectMarkedRows(rowCount);
   }
 
   private void applyCorrection(RecordColumns columns, MessageRows message) {

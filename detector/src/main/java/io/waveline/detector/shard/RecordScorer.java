@@ -2,7 +2,6 @@ package io.waveline.detector.shard;
 
 import static io.waveline.detector.shard.Predicates.testLess;
 import static io.waveline.detector.shard.Predicates.testZero;
-import static io.waveline.detector.shard.RecordTraits.LONG;
 import static io.waveline.detector.shard.RecordTraits.PACKET_SAMPLED;
 import static io.waveline.detector.shard.RecordTraits.RANKED;
 import static io.waveline.detector.shard.RecordTraits.SMALL_PACKETS;
@@ -52,9 +51,7 @@ final class RecordScorer {
   final int[] corrections = new int[CAPACITY];
 
   /** The rows below the first threshold of their size class. */
-  final int[] slowRows = new int[CAPACITY];
-
-  int slowCount;
+  final RowSelection slowRecords = new RowSelection();
 
   private final RecordColumns columns;
   private final RecordTraits traits;
@@ -99,14 +96,14 @@ final class RecordScorer {
     encodePaths(rowCount);
     ditherDurations(rowCount);
     computeThroughputs(rowCount);
-    int longCount = selectLongRecords(rowCount);
+    int longCount = selectLongRecords();
     replaceLongValues(longCount);
     groups.findGroups(keys, sizeClasses, rowCount, sizeGroups);
     groups.readThresholds(sizeGroups, rowCount, thresholds);
     rankThroughputs(rowCount);
-    slowCount = selectSlowRecords(rowCount);
+    int slowCount = selectSlowRecords(rowCount);
     groups.incrementCounters(sizeCounters, rowCount);
-    groups.findLevels(sizeGroups, values, corrections, slowRows, slowCount, levels);
+    groups.findLevels(sizeGroups, values, corrections, slowRecords.rows, slowCount, levels);
     rankLongRecords(longCount);
   }
 
@@ -221,12 +218,12 @@ final class RecordScorer {
     }
   }
 
-  private int selectLongRecords(int rowCount) {
+  private int selectLongRecords() {
     int longCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int isSelected = traits.testTrait(row, LONG) & traits.testTrait(row, RANKED);
+    for (int position = 0; position < traits.longRecords.count; position++) {
+      int row = traits.longRecords.rows[position];
       longRows[longCount] = row;
-      longCount += isSelected;
+      longCount += traits.testTrait(row, RANKED);
     }
     return longCount;
   }
@@ -255,13 +252,10 @@ final class RecordScorer {
   }
 
   private int selectSlowRecords(int rowCount) {
-    int slowCount = 0;
     for (int row = 0; row < rowCount; row++) {
-      int isSlow = testLess(values[row], thresholds[row]);
-      slowRows[slowCount] = row;
-      slowCount += isSlow;
+      slowRecords.marks[row] = (byte) testLess(values[row], thresholds[row]);
     }
-    return slowCount;
+    return slowRecords.selectMarkedRows(rowCount);
   }
 
   private void rankLongRecords(int longCount) {

@@ -13,6 +13,7 @@ import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 
 /**
  * What each record of a chunk is, before it is compared with its peers. Indexed by row. Most loops
@@ -91,10 +92,14 @@ final class RecordTraits {
   final int[] sourceHosts = new int[CAPACITY];
 
   final int[] destinationHosts = new int[CAPACITY];
+
+  /** The rows with {@link #LONG}. */
+  final RowSelection longRecords = new RowSelection();
+
   private final RoutingView routing;
   private final FabricLayout layout;
   final RecordColumns columns;
-  private final int[] exporters;
+  private final RecordChunks chunks;
   private final boolean isLonePacketStalled;
   private int flags;
 
@@ -103,7 +108,7 @@ final class RecordTraits {
     this.isLonePacketStalled = isLonePacketStalled;
     layout = FabricLayout.of(routing.getTopology());
     columns = chunks.columns;
-    exporters = chunks.exporters;
+    this.chunks = chunks;
   }
 
   void classifyChunk() {
@@ -113,7 +118,7 @@ final class RecordTraits {
     hosts.findDevices(
         columns.destinationHigh, columns.destinationLow, rowCount, destinationHosts, hashes);
     hashFlows(rowCount);
-    readSamplings(rowCount);
+    readSamplings();
     estimateLoads(rowCount);
     flags = combineBits(columns.flags, rowCount);
     if ((flags & FlowRecord.CUMULATIVE_COUNTERS) != 0) {
@@ -132,6 +137,7 @@ final class RecordTraits {
       excludeDroppedRecords(rowCount);
     }
     orientFlows(rowCount);
+    selectLongRecords(rowCount);
   }
 
   /** Returns 1 if the record has {@code trait}, and otherwise 0. */
@@ -174,13 +180,21 @@ final class RecordTraits {
     }
   }
 
-  private void readSamplings(int rowCount) {
-    for (int row = 0; row < rowCount; row++) {
-      int exporter = exporters[row];
-      int isSampled = layout.testPacketSampling(exporter);
-      samplingIntervals[row] = layout.getSamplingInterval(exporter);
-      traits[row] = isSampled << PACKET_SAMPLED;
+  private void readSamplings() {
+    for (int run = 1; run < chunks.runStarts.size(); run++) {
+      int firstRow = chunks.runStarts.getInt(run - 1);
+      int endRow = chunks.runStarts.getInt(run);
+      int exporter = chunks.exporters[firstRow];
+      Arrays.fill(samplingIntervals, firstRow, endRow, layout.getSamplingInterval(exporter));
+      Arrays.fill(traits, firstRow, endRow, layout.testPacketSampling(exporter) << PACKET_SAMPLED);
     }
+  }
+
+  private void selectLongRecords(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      longRecords.marks[row] = (byte) testTrait(row, LONG);
+    }
+    longRecords.selectMarkedRows(rowCount);
   }
 
   /** The record's own interval takes precedence over the inventory's. */

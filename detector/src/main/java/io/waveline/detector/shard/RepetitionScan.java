@@ -20,6 +20,8 @@ final class RepetitionScan {
    */
   private final List<@Nullable LongArrayList> recordHashes;
 
+  private final RowSelection sample = new RowSelection();
+
   RepetitionScan(int switchCount) {
     recordHashes = new ArrayList<>(Collections.nCopies(switchCount + 1, null));
   }
@@ -28,7 +30,13 @@ final class RepetitionScan {
   void scanChunk(RecordChunks chunks, RecordTraits traits) {
     RecordColumns columns = chunks.columns;
     for (int row = 0; row < columns.size; row++) {
-      if (traits.hashes[row] >>> (Long.SIZE - SAMPLE_BITS) != 0 || columns.packets[row] <= 1) {
+      sample.marks[row] =
+          (byte) Predicates.testEqual(traits.hashes[row] >>> (Long.SIZE - SAMPLE_BITS), 0);
+    }
+    sample.selectMarkedRows(columns.size);
+    for (int position = 0; position < sample.count; position++) {
+      int row = sample.rows[position];
+      if (columns.packets[row] <= 1) {
         continue;
       }
       // The flow's hash is the same for both of its directions.

@@ -33,8 +33,10 @@ final class TracedRecords {
   final Tracer tracer;
   final FlowBatch batch = new FlowBatch();
 
+  private final RowSelection selection = new RowSelection();
+
   // By flow.
-  final int[] rows = new int[CAPACITY];
+  final int[] rows = selection.rows;
 
   /** The number of records that the flow stands for. */
   final int[] weights = new int[CAPACITY];
@@ -229,8 +231,8 @@ final class TracedRecords {
   /** Thins the mild outliers. One that only the reference sample has is traced with weight 0. */
   private void drawMildOutliers() {
     int count = 0;
-    for (int position = 0; position < scorer.slowCount; position++) {
-      int row = scorer.slowRows[position];
+    for (int position = 0; position < scorer.slowRecords.count; position++) {
+      int row = scorer.slowRecords.rows[position];
       int level = scorer.levels[row];
       long profiles = scorer.senderProfiles[row] | scorer.receiverProfiles[row];
       if (level == 0
@@ -255,12 +257,10 @@ final class TracedRecords {
   }
 
   private int selectRecords(int rowCount) {
-    int flowCount = 0;
     for (int row = 0; row < rowCount; row++) {
-      int tracedCount = tracedCounts[row];
-      rows[flowCount] = row;
-      flowCount += tracedCount;
+      selection.marks[row] = (byte) tracedCounts[row];
     }
+    int flowCount = selection.selectMarkedRows(rowCount);
     for (int flow = 0; flow < flowCount; flow++) {
       int row = rows[flow];
       weights[flow] = rowWeights[row];

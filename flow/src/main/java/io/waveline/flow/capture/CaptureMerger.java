@@ -26,7 +26,10 @@ public final class CaptureMerger implements DatagramSource {
   private static final long TOTAL_BUFFER_BYTES =
       Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 8);
   private static final int MIN_BUFFER_BYTES = 4 << 10;
-  private static final int MAX_BUFFER_BYTES = 128 << 10;
+
+  /** The buffers of several dozen concurrent captures fit the L2 cache together. */
+  private static final int MAX_BUFFER_BYTES = 16 << 10;
+
   private static final int MAX_OPEN_FILES = 512;
   private static final int UDP_HEADER_LENGTH = 8;
 

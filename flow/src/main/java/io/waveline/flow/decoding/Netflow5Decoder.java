@@ -68,6 +68,7 @@ final class Netflow5Decoder {
       record.classOfService = data[offset + 39] & 0xff;
       writer.addRecord(record);
     }
-    return writer.finish(writer.hashPayload(data, header, datagram.length), recordCount, 0);
+    return writer.finish(
+        FlowMessageWriter.hashPayload(data, header, datagram.length), recordCount, 0);
   }
 }

@@ -125,7 +125,7 @@ final class Sflow5Decoder {
           "a sampled header is missing, truncated or of an unsupported protocol, so its load cannot be traced; sample at least 128 bytes of Ethernet frames");
     }
     return writer.finish(
-        writer.hashPayload(data, datagram.offset, datagram.length),
+        FlowMessageWriter.hashPayload(data, datagram.offset, datagram.length),
         1,
         (int) Math.min(droppedSampleCount, FlowMessage.MAX_RECORD_COUNT));
   }

@@ -94,7 +94,7 @@ final class TemplateDecoder {
         SessionTable.computeKey(datagram, protocol, domain, datagram.sourcePort)
             + (isIpfix ? datagram.collectorPort : 0);
     sessions.prefetchSession(sessionKey);
-    long payloadHash = writer.hashPayload(data, datagram.offset, datagram.length);
+    long payloadHash = FlowMessageWriter.hashPayload(data, datagram.offset, datagram.length);
     Netflow9Stream stream = isIpfix ? null : sourcePorts.findStream(datagram, domain, sequence);
     streamKey = isIpfix ? sessionKey : SourcePorts.computeKey(datagram, domain);
     hasExporterRestarted =
