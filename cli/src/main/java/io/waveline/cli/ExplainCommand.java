@@ -39,6 +39,7 @@ final class ExplainCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
   @Mixin private OutputOptions output;
+  @Mixin private PastTimeOption time;
 
   @Parameters(
       paramLabel = "LINK_OR_DEVICE",
@@ -54,8 +55,16 @@ final class ExplainCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
+    if (sequence != null && time.findTimeMs().isPresent()) {
+      throw new InvalidInputException("--alarm selects the time of that alarm; leave out --time");
+    }
     try (ClusterClient client = cluster.openClient(Permission.READ)) {
       Object result = sequence == null ? loadStatus(client) : loadAlarm(client, sequence);
+      if (!output.isJson()) {
+        time.findTimeMs()
+            .ifPresent(
+                timeMs -> new FieldList(out).printField("Time", EventViews.formatTime(timeMs)));
+      }
       if (output.isJson()) {
         out.println(Json.MAPPER.writeValueAsString(result));
       } else if (result instanceof LinkStatus status) {
@@ -71,16 +80,17 @@ final class ExplainCommand implements Callable<Integer> {
 
   /** Returns a {@link LinkStatus} or a {@link DeviceView}. A link's id takes precedence. */
   private Object loadStatus(ClusterClient client) throws IOException {
-    String query = "?query=" + ApiPaths.encodeText(subject);
+    String timeQuery = "?" + time.formatParameter();
+    String query = timeQuery + "&query=" + ApiPaths.encodeText(subject);
     List<LinkView> links = client.getJsonLines("/api/v1/links" + query, LinkView.class);
     List<String> linkIds = links.stream().map(LinkView::id).toList();
     if (linkIds.contains(subject)) {
-      return client.getJson(ApiPaths.getLinkPath(subject), LinkStatus.class);
+      return client.getJson(ApiPaths.getLinkPath(subject) + timeQuery, LinkStatus.class);
     }
     for (DeviceView device : client.getJsonLines("/api/v1/devices" + query, DeviceView.class)) {
       if (subject.equalsIgnoreCase(device.name()) || isSubjectAddress(device)) {
         return client.getJson(
-            "/api/v1/devices/" + ApiPaths.encodeText(device.name()), DeviceView.class);
+            "/api/v1/devices/" + ApiPaths.encodeText(device.name()) + timeQuery, DeviceView.class);
       }
     }
     if (linkIds.isEmpty()) {
@@ -96,7 +106,7 @@ final class ExplainCommand implements Callable<Integer> {
       throw new InvalidInputException(
           "'%s' matches several links, such as %s".formatted(subject, String.join(", ", exactIds)));
     }
-    return client.getJson(ApiPaths.getLinkPath(exactIds.getFirst()), LinkStatus.class);
+    return client.getJson(ApiPaths.getLinkPath(exactIds.getFirst()) + timeQuery, LinkStatus.class);
   }
 
   private boolean isSubject(LinkView link) {

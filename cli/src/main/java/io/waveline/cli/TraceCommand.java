@@ -11,7 +11,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,6 +25,7 @@ final class TraceCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
   @Mixin private OutputOptions output;
+  @Mixin private PastTimeOption time;
 
   @Parameters(
       index = "0",
@@ -42,22 +42,15 @@ final class TraceCommand implements Callable<Integer> {
       description = "The IP protocol number. Default: ${DEFAULT-VALUE} (TCP).")
   private int protocol = 6;
 
-  @Option(
-      names = "--time",
-      paramLabel = "TIME",
-      description =
-          "Unix milliseconds or a time such as 2027-01-07T15:00:00Z. Default: the latest routes.")
-  private @Nullable String time;
-
   @Override
   public Integer call() throws IOException {
     String path =
-        "/api/v1/trace?%s&%s&protocol=%d%s"
+        "/api/v1/trace?%s&%s&protocol=%d&%s"
             .formatted(
                 encodeEndpoint("source", source),
                 encodeEndpoint("destination", destination),
                 protocol,
-                time == null ? "" : "&time_ms=" + TimeOptions.parseTimeMs("--time", time));
+                time.formatParameter());
     try (ClusterClient client = cluster.openClient(Permission.READ)) {
       TraceEndpoints.Trace trace = client.getJson(path, TraceEndpoints.Trace.class);
       if (output.isJson()) {

@@ -40,6 +40,7 @@ public final class Waveline {
           FeedCommand.Alarms.class,
           FeedCommand.Advisories.class,
           ExplainCommand.class,
+          PathsCommand.class,
           TraceCommand.class,
           SupersedeCommand.class,
           MaintenanceCommand.class,

@@ -1,5 +1,7 @@
 package io.waveline.cluster;
 
+import io.waveline.cluster.archive.Archiver;
+import io.waveline.cluster.archive.OpenEventHistory;
 import io.waveline.cluster.pipeline.Pipeline;
 import io.waveline.cluster.pipeline.PipelineConfig;
 import io.waveline.cluster.state.AnalysisVersions;
@@ -60,6 +62,7 @@ public final class Analyzer {
   private final StateLog stateLog;
   private final RoutingReplica routing;
   private final History history;
+  private final OpenEventHistory openEvents;
   private final Pipeline pipeline;
   private final AnalysisSettings initialSettings;
   private final boolean topologyConfigured;
@@ -90,6 +93,8 @@ public final class Analyzer {
         Pipeline.start(
             environment, controlLog, messenger, blobs, stateLog, routing, config.pipeline());
     Compactor.start(loop, controlLog, stateLog, routing);
+    openEvents = new OpenEventHistory(loop, blobs, state, history);
+    Archiver.start(loop, controlLog, stateLog, blobs, routing, openEvents);
     AnalysisVersions.start(loop, controlLog, stateLog, refusal::complete);
     boolean hasBackup = Restorer.start(environment, controlLog, stateLog, refusal::complete);
     initialSettings = config.initialSettings();
@@ -175,6 +180,10 @@ public final class Analyzer {
 
   public History getHistory() {
     return history;
+  }
+
+  public OpenEventHistory getOpenEventHistory() {
+    return openEvents;
   }
 
   public ControlLog<CommandResult> getControlLog() {

@@ -1,8 +1,10 @@
 package io.waveline.server;
 
 import io.waveline.cluster.Analyzer;
+import io.waveline.cluster.archive.ArchiveReader;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
+import io.waveline.common.ContentHash;
 import io.waveline.fabric.Topology;
 import io.waveline.runtime.EventLoop;
 import java.util.Objects;
@@ -27,6 +29,7 @@ public final class NodeAccess {
 
   private record Target(EventLoop loop, Analyzer analyzer, PublicationTracker publication) {}
 
+  private final ArchiveReader archive = new ArchiveReader(this::loadBlob);
   private volatile @Nullable Target attached;
 
   /** Ends the start-up, during which every call throws {@link UnavailableException}. */
@@ -58,8 +61,7 @@ public final class NodeAccess {
 
   /** Like {@link #await}, for an operation whose empty result means that a blob is unavailable. */
   public <T> T load(BiConsumer<Analyzer, Consumer<Optional<T>>> operation) {
-    return await(operation)
-        .orElseThrow(() -> new UnavailableException("no reachable node has the requested history"));
+    return requireHistory(await(operation));
   }
 
   /** Returns the topology of the next window. Requires that the cluster has one. */
@@ -69,6 +71,31 @@ public final class NodeAccess {
             analyzer
                 .getRouting()
                 .loadTopology(analyzer.getState().getNextWindowStartMs(), callback));
+  }
+
+  public ArchiveReader getArchive() {
+    return archive;
+  }
+
+  /** Returns empty if no reachable node has the blob. */
+  public Optional<byte[]> fetchBlob(ContentHash hash) {
+    return await(
+        (analyzer, callback) ->
+            analyzer
+                .getBlobs()
+                .fetch(
+                    hash,
+                    content -> callback.accept(Optional.of(content)),
+                    _ -> callback.accept(Optional.empty())));
+  }
+
+  private byte[] loadBlob(ContentHash hash) {
+    return requireHistory(fetchBlob(hash));
+  }
+
+  private static <T> T requireHistory(Optional<T> value) {
+    return value.orElseThrow(
+        () -> new UnavailableException("no reachable node has the requested history"));
   }
 
   /** Runs an operation that proposes a command; returns false if the command was refused. */

@@ -15,7 +15,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches blobs, decodes each once on the compute pool, and keeps the most recently used. */
-final class BlobCache<T> {
+public final class BlobCache<T> {
   private final EventLoop loop;
   private final BlobStore blobs;
   private final int capacity;
@@ -23,14 +23,14 @@ final class BlobCache<T> {
   private final SequencedMap<ContentHash, T> values = new LinkedHashMap<>(16, 0.75f, true);
   private final Map<ContentHash, List<Consumer<Optional<T>>>> callbacksByHash = new TreeMap<>();
 
-  BlobCache(EventLoop loop, BlobStore blobs, int capacity, Function<byte[], T> decoder) {
+  public BlobCache(EventLoop loop, BlobStore blobs, int capacity, Function<byte[], T> decoder) {
     this.loop = loop;
     this.blobs = blobs;
     this.capacity = capacity;
     this.decoder = decoder;
   }
 
-  @Nullable T getIfPresent(ContentHash hash) {
+  public @Nullable T getIfPresent(ContentHash hash) {
     return values.get(hash);
   }
 
@@ -42,7 +42,7 @@ final class BlobCache<T> {
   }
 
   /** Passes the decoded blob to {@code callback}, or empty if no reachable node has it. */
-  void load(ContentHash hash, Consumer<Optional<T>> callback) {
+  public void load(ContentHash hash, Consumer<Optional<T>> callback) {
     T cached = values.get(hash);
     if (cached != null) {
       loop.execute(() -> callback.accept(Optional.of(cached)));

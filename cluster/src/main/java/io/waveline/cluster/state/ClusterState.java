@@ -66,11 +66,12 @@ public final class ClusterState {
           CommittedWindow::readFrom);
   private final AlarmLog alarms = new AlarmLog();
   private final AdvisoryLog advisories = new AdvisoryLog();
+  private final ArchiveLog archive = new ArchiveLog();
   private final WindowGaps gaps = new WindowGaps();
   private final SkippedWindows skippedWindows = new SkippedWindows();
   private final MaintenanceLog maintenance = new MaintenanceLog();
   private final CommandFragments fragments = new CommandFragments();
-  private final List<SnapshotPart> parts = List.of(skippedWindows, maintenance);
+  private final List<SnapshotPart> parts = List.of(archive, skippedWindows, maintenance);
   private long firstWindowStartMs = NO_WINDOW;
   private WindowTotals totals = WindowTotals.ZERO;
   private long attempt;
@@ -224,6 +225,20 @@ public final class ClusterState {
     return gaps.findLine(windowStartMs) != null;
   }
 
+  public ArchiveLog getArchive() {
+    return archive;
+  }
+
+  /**
+   * Returns the end of a run of up to {@code maxCount} windows from the recent one at {@code
+   * startMs} that have one topology and one version of the settings. A gap counts as no window.
+   */
+  public long findUniformSpanEndMs(long startMs, int maxCount) {
+    return Math.min(
+        getWindowStartMs(getWindowIndex(startMs) + maxCount),
+        Math.min(topologies.findNextChangeMs(startMs), settings.findNextChangeMs(startMs)));
+  }
+
   public SkippedWindows getSkippedWindows() {
     return skippedWindows;
   }
@@ -299,7 +314,7 @@ public final class ClusterState {
     return topologies.getVersionsFrom(Long.MIN_VALUE);
   }
 
-  RouteLog getRoutes() {
+  public RouteLog getRoutes() {
     return routes;
   }
 
@@ -338,6 +353,7 @@ public final class ClusterState {
       hashes.add(window.manifestHash());
       hashes.add(window.verdictHash());
     }
+    archive.listPages().stream().flatMap(ArchivePage::streamBlobs).forEach(hashes::add);
     return hashes;
   }
 
@@ -400,6 +416,8 @@ public final class ClusterState {
         yield true;
       }
       case Command.SealWindowPage seal -> sealWindowPage(seal);
+      case Command.ArchiveWindows(ArchivePage page) ->
+          page.startMs() >= getFirstRecentWindowStartMs() && archive.addPage(page);
       case Command.SealAdvisoryPage seal ->
           advisories.getEvents().sealPage(seal.pageIndex(), seal.pageHash());
       case Command.SealAlarmPage seal ->
@@ -486,7 +504,7 @@ public final class ClusterState {
   }
 
   /** Returns null unless the window is in a gap. */
-  @Nullable WindowLine findGapLine(long startMs) {
+  public @Nullable WindowLine findGapLine(long startMs) {
     WindowLine line = gaps.findLine(startMs);
     return line == null ? null : skippedWindows.markLine(line);
   }

@@ -181,6 +181,9 @@ public sealed interface Command {
   /** Records that {@code receiver} has confirmed the alarm feed up to {@code offset}. */
   record SetDeliveryCursor(String receiver, long offset) implements Command {}
 
+  /** Adds a page to the archive. Refused unless its windows are recent and not archived yet. */
+  record ArchiveWindows(ArchivePage page) implements Command {}
+
   /** Replaces the oldest full page of windows with its blob. */
   record SealWindowPage(long pageIndex, ContentHash pageHash) implements Command {}
 

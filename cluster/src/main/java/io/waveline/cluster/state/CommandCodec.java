@@ -32,6 +32,7 @@ final class CommandCodec {
   private static final int SEAL_ALARM_PAGE = 13;
   private static final int COMMIT_WINDOW_WITH_ADVISORIES = 14;
   private static final int SEAL_ADVISORY_PAGE = 15;
+  private static final int ARCHIVE_WINDOWS = 80;
   private static final int ACTIVATE_ANALYSIS = 20;
   private static final int RESTORE = 21;
   private static final int CHANGE_AT_REVISION = 22;
@@ -170,6 +171,8 @@ final class CommandCodec {
       case Command.SealWindowPage seal ->
           seal.pageHash()
               .writeTo(writer.writeByte(SEAL_WINDOW_PAGE).writeVarLong(seal.pageIndex()));
+      case Command.ArchiveWindows archive ->
+          archive.page().writeTo(writer.writeByte(ARCHIVE_WINDOWS));
       case Command.SealAdvisoryPage seal ->
           seal.pageHash()
               .writeTo(writer.writeByte(SEAL_ADVISORY_PAGE).writeVarLong(seal.pageIndex()));
@@ -257,6 +260,7 @@ final class CommandCodec {
           new Command.SetDeliveryCursor(reader.readString(), reader.readVarLong());
       case SEAL_WINDOW_PAGE ->
           new Command.SealWindowPage(reader.readVarLong(), ContentHash.readFrom(reader));
+      case ARCHIVE_WINDOWS -> new Command.ArchiveWindows(ArchivePage.readFrom(reader));
       case SEAL_ADVISORY_PAGE ->
           new Command.SealAdvisoryPage(reader.readVarLong(), ContentHash.readFrom(reader));
       case SEAL_ALARM_PAGE ->

@@ -14,6 +14,10 @@ public final class Compactor {
   static final int MAX_ROUTE_ENTRY_COUNT = 2_048;
   private static final long MAX_INLINE_ROUTE_BYTES = 512 << 10;
   private static final long MAX_ROUTE_BLOB_COUNT = 32;
+
+  /** Beyond this, a lost blob leaves a hole in the archive instead of an ever larger state. */
+  private static final int MAX_UNSEALED_WINDOW_COUNT = 4 * ClusterState.RECENT_WINDOW_COUNT;
+
   private static final long CHECK_PERIOD_MS = 1_000;
   private static final long OVERSIZE_RETRY_DELAY_MS = 3_600_000;
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -44,13 +48,23 @@ public final class Compactor {
       return;
     }
     ClusterState state = stateLog.getState();
-    sealPage(state.getWindows(), Command.SealWindowPage::new);
+    if (!isAwaitingArchive(state)) {
+      sealPage(state.getWindows(), Command.SealWindowPage::new);
+    }
     sealPage(state.getAlarms().getEntries(), Command.SealAlarmPage::new);
     sealPage(state.getAdvisories().getEvents(), Command.SealAdvisoryPage::new);
     if (!compactingRoutes && isOverLimit(state.getRoutes().getEntries())) {
       compactingRoutes = true;
       routing.encodeSnapshot(this::proposeSnapshot);
     }
+  }
+
+  /** Sealing releases the verdicts, routes and topologies from which the archive is built. */
+  private static boolean isAwaitingArchive(ClusterState state) {
+    PagedLog<CommittedWindow> windows = state.getWindows();
+    long pageEndMs = state.getWindowStartMs(windows.getTailIndex() + windows.getPageSize());
+    return state.getArchive().getEndMs() < pageEndMs
+        && windows.getEndIndex() - windows.getTailIndex() < MAX_UNSEALED_WINDOW_COUNT;
   }
 
   private void proposeSnapshot(RoutingReplica.EncodedSnapshot snapshot) {

@@ -167,7 +167,7 @@ public final class RouteLog {
   }
 
   /** Returns the time before which the windows after the latest snapshot have no routes. */
-  long getRetainedFromMs() {
+  public long getRetainedFromMs() {
     return retainedFromMs;
   }
 
@@ -232,7 +232,7 @@ public final class RouteLog {
     return Collections.unmodifiableList(snapshots);
   }
 
-  @Nullable Snapshot findSnapshot(long windowMs) {
+  public @Nullable Snapshot findSnapshot(long windowMs) {
     return snapshots.stream()
         .filter(
             snapshot -> snapshot.fromWindowMs() <= windowMs && windowMs < snapshot.untilWindowMs())

@@ -8,7 +8,9 @@ import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.runtime.EventLoop;
 import io.waveline.storage.blob.BlobStore;
 import io.waveline.window.WindowContext;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -40,7 +42,7 @@ public final class RoutingReplica {
   private final FeedRegions feedRegions;
   private final UploadBudget uploadBudget = new UploadBudget(Runtime.getRuntime().maxMemory() / 2);
   private final RouteCapacity capacity;
-  private @Nullable Runnable pendingCopy;
+  private final Deque<Runnable> pendingCopies = new ArrayDeque<>();
   private RoutingHistory history = new RoutingHistory();
   private long appliedEntryCount;
   private long reloadCount;
@@ -143,7 +145,7 @@ public final class RoutingReplica {
     startNextJob();
   }
 
-  BlobCache<Topology> getTopologies() {
+  public BlobCache<Topology> getTopologies() {
     return topologies;
   }
 
@@ -157,8 +159,9 @@ public final class RoutingReplica {
     startNextJob();
   }
 
-  private void copyHistory(RoutingHistory target, Runnable onCopied) {
-    pendingCopy =
+  /** Copies all committed routes that are still in memory to {@code target}. */
+  public void copyHistory(RoutingHistory target, Runnable onCopied) {
+    pendingCopies.add(
         () -> {
           long watermarkMs = appliedWatermarkMs;
           long generation = state.getRoutes().getGeneration();
@@ -170,11 +173,11 @@ public final class RoutingReplica {
               },
               _ -> {
                 if (generation == state.getRoutes().getGeneration()) {
-                  pendingCopy = null;
+                  pendingCopies.removeFirst();
                   onCopied.run();
                 }
               });
-        };
+        });
     startNextJob();
   }
 
@@ -219,8 +222,8 @@ public final class RoutingReplica {
       createSnapshot(snapshotCallback);
     } else if (getCurrentTopology() == null) {
       loadBlob(topologies, state.getTopologyHash(state.getNextWindowStartMs()), _ -> finishJob());
-    } else if (pendingCopy != null) {
-      pendingCopy.run();
+    } else if (!pendingCopies.isEmpty()) {
+      pendingCopies.getFirst().run();
     }
   }
 

@@ -23,6 +23,11 @@ final class Timeline<T> {
     return Objects.requireNonNull(valueByFromMs.get(getFromMs(timeMs)));
   }
 
+  /** Returns the start of the first version after {@code timeMs}, or the greatest long. */
+  long findNextChangeMs(long timeMs) {
+    return Objects.requireNonNullElse(valueByFromMs.higherKey(timeMs), Long.MAX_VALUE);
+  }
+
   /** Returns the versions in effect at or after {@code timeMs}. */
   NavigableMap<Long, T> getVersionsFrom(long timeMs) {
     return Collections.unmodifiableNavigableMap(

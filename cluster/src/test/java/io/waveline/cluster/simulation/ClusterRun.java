@@ -189,6 +189,8 @@ final class ClusterRun {
     compareHistory();
     verifyRandomWindows();
     checkHolders();
+    new ArchiveCheck(cluster, condition -> waitUntil(condition, "an archive query did not finish"))
+        .comparePages();
     return new Result(
         seed,
         analyzerCount,

@@ -88,6 +88,16 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void archivesWindowsAcrossChangesOfTopologyAndLeader() {
+    StringBuilder trace = new StringBuilder();
+    List<FaultKind> kinds = List.of(FaultKind.RECONFIGURATION, FaultKind.LARGEST_MINORITY_LOSS);
+    for (long seed = 1; seed <= 3; seed++) {
+      ClusterRun.runSeed(seed, new Options(3, kinds, false, 0), trace::append);
+    }
+    assertThat(trace).contains("compared an archive page");
+  }
+
+  @Test
   void findsTextOfEveryPlantedBug() throws IOException {
     try (Stream<Path> bugs = Files.list(Path.of("src/test/planted-bugs"))) {
       for (Path bug : bugs.toList()) {

@@ -3,6 +3,7 @@ package io.waveline.cluster.state;
 import io.waveline.common.ContentHash;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
+import io.waveline.detector.step.IdleWindows;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
@@ -14,8 +15,11 @@ import io.waveline.window.verdict.AdvisoryChange;
 import io.waveline.window.verdict.AdvisoryReason;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.AlarmReason;
+import io.waveline.window.verdict.Details;
 import io.waveline.window.verdict.Evidence;
+import io.waveline.window.verdict.ExporterReport;
 import io.waveline.window.verdict.Findings;
+import io.waveline.window.verdict.Verdict;
 import io.waveline.window.verdict.WindowLine;
 import java.util.List;
 import java.util.stream.Stream;
@@ -23,7 +27,17 @@ import java.util.stream.Stream;
 /** Commands and topologies for the tests of this package. */
 final class Fixtures {
   static final long FIRST_WINDOW_MS = 1_799_000_000_000L;
-  static final byte[] BLOB = {1, 2, 3};
+
+  /** Stands for every blob of a window. It is a verdict, because the archiver decodes those. */
+  static final byte[] BLOB =
+      new Verdict(
+              IdleWindows.createLine(FIRST_WINDOW_MS),
+              List.of(),
+              List.of(),
+              Details.NONE,
+              new ExporterReport(0, 0, 0, 0, List.of(), 0, List.of(), 0, List.of(), List.of()))
+          .encode();
+
   static final ContentHash BLOB_HASH = ContentHash.of(BLOB);
   private static final Evidence EVIDENCE = new Evidence(100, 20, 1.5);
 

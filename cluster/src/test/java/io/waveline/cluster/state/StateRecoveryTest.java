@@ -4,6 +4,9 @@ import static io.waveline.cluster.state.Fixtures.createCommit;
 import static io.waveline.cluster.state.Fixtures.getWindowMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.cluster.archive.ArchiveReader;
+import io.waveline.cluster.archive.Archiver;
+import io.waveline.cluster.archive.OpenEventHistory;
 import io.waveline.common.Compression;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
@@ -14,6 +17,7 @@ import io.waveline.consensus.RaftControlLog;
 import io.waveline.consensus.peer.PeerMessenger;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.runtime.Endpoint;
@@ -68,7 +72,11 @@ class StateRecoveryTest {
   private final SplittableRandom random = new SplittableRandom(2);
 
   private record Node(
-      ControlLog<CommandResult> log, StateLog stateLog, RoutingReplica routing, History history) {
+      ControlLog<CommandResult> log,
+      StateLog stateLog,
+      RoutingReplica routing,
+      History history,
+      BlobStore blobs) {
     ClusterState getState() {
       return stateLog.getState();
     }
@@ -158,6 +166,45 @@ class StateRecoveryTest {
         startMs += 100_000) {
       assertExpectedRoutes(node, startMs);
       assertExpectedRoutes(nodes[0], startMs);
+    }
+    assertThat(node.getState().getArchive().listPages()).hasSize(5);
+    assertArchivedRoutes(node, 100_000);
+  }
+
+  @Test
+  void archivesRoutesThatOnlySnapshotsStillHave() {
+    appendRoutes(List.of(createUpdate(0)), 0);
+    for (int index = 0; index < 100; index++) {
+      long startMs = getWindowMs(index + 2);
+      appendRoutes(
+          LongStream.range(startMs, startMs + Windows.LENGTH_MS)
+              .mapToObj(this::createUpdate)
+              .toList(),
+          startMs + Windows.LENGTH_MS - 1);
+      commit(createCommit(1, index));
+      simulation.runFor(500);
+    }
+    simulation.runFor(5_000);
+
+    ClusterState state = nodes[0].getState();
+    assertThat(state.getRoutes().getRetainedFromMs()).isGreaterThan(getWindowMs(0));
+    assertThat(state.getArchive().getEndMs()).isGreaterThan(state.getRoutes().getRetainedFromMs());
+    assertArchivedRoutes(nodes[1], Windows.LENGTH_MS);
+  }
+
+  private void assertArchivedRoutes(Node node, long stepMs) {
+    ArchiveLog archive = node.getState().getArchive();
+    ArchiveReader reader =
+        new ArchiveReader(hash -> await(callback -> node.blobs().fetch(hash, callback, _ -> {})));
+    for (long startMs = getWindowMs(0); startMs < archive.getEndMs(); startMs += stepMs) {
+      RoutingView actual =
+          reader.loadRoutes(archive.findPage(startMs).orElseThrow(), startMs, null);
+      assertThat(actual.getDigest())
+          .as("routes of window %d", startMs)
+          .isEqualTo(
+              expectedRoutes
+                  .getView(TOPOLOGY.topology(), actual.getFromMs(), actual.getToMs())
+                  .getDigest());
     }
   }
 
@@ -410,10 +457,18 @@ class StateRecoveryTest {
             new PeerClocks(environment.loop(), log, messenger));
     RoutingReplica routing = new RoutingReplica(environment.loop(), blobs, state);
     Compactor.start(environment.loop(), log, stateLog, routing);
+    History history = new History(environment.loop(), blobs, state);
+    Archiver.start(
+        environment.loop(),
+        log,
+        stateLog,
+        blobs,
+        routing,
+        new OpenEventHistory(environment.loop(), blobs, state, history));
     if (id == 1) {
       Initializer.start(
           environment.loop(), log, stateLog, TOPOLOGY, AnalysisSettings.DEFAULT, true);
     }
-    nodes[id] = new Node(log, stateLog, routing, new History(environment.loop(), blobs, state));
+    nodes[id] = new Node(log, stateLog, routing, history, blobs);
   }
 }

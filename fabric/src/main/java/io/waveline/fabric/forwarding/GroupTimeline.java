@@ -45,6 +45,10 @@ public final class GroupTimeline {
     this.hashCode = 31 * Arrays.hashCode(changeTimesMs) + Arrays.deepHashCode(groups);
   }
 
+  int[] getGroup(long timeMs) {
+    return groups[findVersion(timeMs)];
+  }
+
   public int[] getLatestGroup() {
     return groups[groups.length - 1];
   }

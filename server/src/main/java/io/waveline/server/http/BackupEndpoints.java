@@ -38,15 +38,7 @@ final class BackupEndpoints {
       throw new InvalidInputException("hash must be 32 hexadecimal digits");
     }
     ContentHash hash = ContentHash.parse(text);
-    Optional<byte[]> blob =
-        node.await(
-            (analyzer, callback) ->
-                analyzer
-                    .getBlobs()
-                    .fetch(
-                        hash,
-                        content -> callback.accept(Optional.of(content)),
-                        _ -> callback.accept(Optional.empty())));
+    Optional<byte[]> blob = node.fetchBlob(hash);
     context
         .result(
             blob.orElseThrow(

@@ -37,8 +37,7 @@ final class ClusterEndpoints {
     routes.get(
         "/api/v1/node", context -> Responses.sendJson(context, node.query(NodeStatus::collect)));
     routes.get(
-        "/api/v1/monitoring",
-        context -> Responses.sendJson(context, ClusterMonitoring.assess(node)));
+        "/api/v1/monitoring", context -> Responses.sendJson(context, assessMonitoring(context)));
     routes.post(HttpServer.CLUSTER_INIT_PATH, this::foundCluster);
     routes.post("/api/v1/node/verify", this::verifyDisk);
     routes.post("/api/v1/members", this::addMember);
@@ -50,6 +49,14 @@ final class ClusterEndpoints {
     Responses.sendJson(
         context,
         node.query(analyzer -> ClusterStatus.collect(analyzer, clusterId, secure, monitoring)));
+  }
+
+  private Monitoring assessMonitoring(Context context) {
+    return TimeSelection.findPastWindow(node, context)
+        .map(
+            window ->
+                Monitoring.ofVerdict(window.loadVerdict(node), node.loadTopology().getLinkCount()))
+        .orElseGet(() -> ClusterMonitoring.assess(node));
   }
 
   private void foundCluster(Context context) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -70,11 +71,14 @@ final class FeedEndpoints {
   }
 
   private void listOpenEvents(Context context) throws IOException {
+    OptionalLong timeMs = TimeSelection.findTimeMs(context);
     List<FeedEvent> events =
-        context.queryParam("window_ms") == null
+        timeMs.isEmpty()
             ? node.query(analyzer -> feed.getOpenEvents(analyzer.getState()))
-            : PastEvents.loadOpenEvents(
-                node, feed, Requests.getLong(context, "window_ms", 0, 0, Long.MAX_VALUE));
+            : PastEvents.loadOpenEvents(node, feed, timeMs.getAsLong());
+    if (timeMs.isPresent() && !Requests.getBoolean(context, "describe")) {
+      events = events.stream().map(event -> PastEvents.loadWholeEvent(node, event)).toList();
+    }
     Responses.sendLines(context, events.stream().map(selectView(context)).toList());
   }
 

@@ -96,6 +96,7 @@ public final class HttpServer implements Closeable {
               new TopologyEndpoints(node).register(routes);
               new RouteEndpoints(node).register(routes);
               new LinkEndpoints(node).register(routes);
+              new FabricEndpoints(node).register(routes);
               new TraceEndpoints(node).register(routes);
               new WindowEndpoints(node).register(routes);
               new AlarmEndpoints(node).register(routes);

@@ -8,12 +8,14 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.monitoring.GapCause;
+import io.waveline.server.views.FabricAtTime;
 import io.waveline.server.views.FabricHealth;
 import io.waveline.server.views.FabricSearch;
 import io.waveline.server.views.FabricSnapshot;
 import io.waveline.server.views.FabricViews;
 import io.waveline.server.views.FabricViews.LinkView;
 import io.waveline.server.views.LinkLosses;
+import io.waveline.server.views.PastEvents;
 import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
 import io.waveline.window.verdict.LinkExplanation;
@@ -83,10 +85,18 @@ public final class LinkEndpoints {
     return link;
   }
 
+  static int requireDevice(Topology topology, String name) {
+    int device = topology.findDevice(name);
+    if (device == Topology.NONE) {
+      throw new NotFoundResponse("the topology has no device '" + name + "'");
+    }
+    return device;
+  }
+
   private void searchLinks(Context context) throws IOException {
-    Topology topology = loadCurrentTopology(node);
     List<String> ids = context.queryParams("id");
     if (!ids.isEmpty()) {
+      Topology topology = loadCurrentTopology(node);
       Responses.sendLines(
           context,
           ids.stream()
@@ -96,27 +106,20 @@ public final class LinkEndpoints {
               .toList());
       return;
     }
-    IntStream links = createSearch(context, topology).findLinks().limit(getSearchLimit(context));
-    Responses.sendLines(context, describeLinks(topology, links, loadHealth(topology)));
+    String query = Requests.requireParameter(context, "query");
+    long limit = getSearchLimit(context);
+    FabricAtTime fabric = TimeSelection.loadFabric(node, context);
+    IntStream links = new FabricSearch(fabric.topology(), query).findLinks().limit(limit);
+    Responses.sendLines(context, describeLinks(fabric.topology(), links, fabric.health()));
   }
 
   private void searchDevices(Context context) throws IOException {
-    Topology topology = loadCurrentTopology(node);
-    IntStream devices =
-        createSearch(context, topology).findDevices().limit(getSearchLimit(context));
-    FabricHealth health = loadHealth(topology);
-    Responses.sendLines(
-        context,
-        devices
-            .mapToObj(
-                device ->
-                    FabricViews.describeDevice(
-                        topology, device, health.getDeviceHealth(device), null))
-            .toList());
-  }
+    String query = Requests.requireParameter(context, "query");
+    long limit = getSearchLimit(context);
 
-  private static FabricSearch createSearch(Context context, Topology topology) {
-    return new FabricSearch(topology, Requests.requireParameter(context, "query"));
+    FabricAtTime fabric = TimeSelection.loadFabric(node, context);
+    IntStream devices = new FabricSearch(fabric.topology(), query).findDevices().limit(limit);
+    Responses.sendLines(context, devices.mapToObj(fabric::describeDevice).toList());
   }
 
   private static long getSearchLimit(Context context) {
@@ -125,12 +128,10 @@ public final class LinkEndpoints {
 
   private void getDevice(Context context) {
     String name = context.pathParam("name");
-    Topology topology = loadCurrentTopology(node);
-    int device = topology.findDevice(name);
-    if (device == Topology.NONE) {
-      throw new NotFoundResponse("the topology has no device '" + name + "'");
-    }
-    FabricHealth health = loadHealth(topology);
+    FabricAtTime fabric = TimeSelection.loadFabric(node, context);
+    Topology topology = fabric.topology();
+    int device = requireDevice(topology, name);
+    FabricHealth health = fabric.health();
     List<LinkView> links = describeLinks(topology, topology.listLinks(device), health);
     Responses.sendJson(
         context,
@@ -139,14 +140,11 @@ public final class LinkEndpoints {
 
   private void getLink(Context context) {
     String id = context.pathParam("id");
-    Topology topology = loadCurrentTopology(node);
+    FabricAtTime fabric = TimeSelection.loadFabric(node, context);
+    Topology topology = fabric.topology();
     int link = requireLink(topology, id);
-    String windowMs = context.queryParam("window_ms");
-    FabricSnapshot snapshot =
-        windowMs == null
-            ? FabricSnapshot.load(node)
-            : FabricSnapshot.loadPast(node, WindowEndpoints.findRecentWindow(node, windowMs));
-    FabricHealth health = new FabricHealth(topology, snapshot);
+    FabricSnapshot snapshot = fabric.snapshot();
+    FabricHealth health = fabric.health();
     // The advice for a host's only link depends on neither routes nor load.
     GapCause staleCause =
         topology.isHostLink(link) && !topology.isMultihomedLink(link)
@@ -156,7 +154,7 @@ public final class LinkEndpoints {
         Optional.ofNullable(snapshot.routing())
             .filter(view -> staleCause == null && view.getTopology().findLink(id) != Topology.NONE);
     DrainStatus drain;
-    if (windowMs != null) {
+    if (fabric.pastWindow() != null) {
       drain = new DrainStatus(null, "Drain advice is given only for the present.");
     } else if (staleCause != null) {
       drain = new DrainStatus(null, FabricHealth.formatStaleReason(staleCause));
@@ -172,6 +170,7 @@ public final class LinkEndpoints {
             snapshot.openAlarms().stream()
                 .filter(alarm -> alarm.link().equals(id))
                 .findFirst()
+                .map(alarm -> (AlarmEvent) PastEvents.loadWholeEvent(node, alarm))
                 .orElse(null),
             snapshot.openAdvisories().stream()
                 .filter(advisory -> advisory.links().contains(id))
@@ -181,7 +180,7 @@ public final class LinkEndpoints {
             drain.reason,
             LinkLosses.findDetectableLoss(node, snapshot, id).orElse(null),
             snapshot.recentWindows().stream().findFirst().orElse(null),
-            findExplanation(snapshot.verdict(), id).orElse(null)));
+            findExplanation(fabric.findWholeVerdict(), id).orElse(null)));
   }
 
   private record DrainStatus(@Nullable Boolean isSafe, String reason) {}
@@ -226,10 +225,6 @@ public final class LinkEndpoints {
         .flatMap(present -> present.details().links().stream())
         .filter(explanation -> explanation.link().equals(id))
         .findFirst();
-  }
-
-  private FabricHealth loadHealth(Topology topology) {
-    return new FabricHealth(topology, FabricSnapshot.load(node));
   }
 
   private static List<LinkView> describeLinks(

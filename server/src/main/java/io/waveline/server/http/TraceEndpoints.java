@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
+import io.waveline.cluster.state.ArchivePage;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.InvalidInputException;
@@ -15,6 +16,7 @@ import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.HashInput;
 import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.fabric.forwarding.MemberSet;
+import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.hashing.GroupKeys;
 import io.waveline.fabric.hashing.GroupModel;
 import io.waveline.fabric.hashing.LearnedHashes;
@@ -22,6 +24,7 @@ import io.waveline.fabric.tracing.LinkBundle;
 import io.waveline.fabric.tracing.TracedPath;
 import io.waveline.fabric.tracing.Tracer;
 import io.waveline.server.NodeAccess;
+import io.waveline.server.views.PublishedWindow;
 import io.waveline.window.WindowContext;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,6 +63,8 @@ public final class TraceEndpoints {
       long toIfindex,
       float probability) {}
 
+  private record TracedRoutes(RoutingView view, long timeMs, long uncertaintyMs) {}
+
   TraceEndpoints(NodeAccess node) {
     this.node = node;
   }
@@ -70,13 +75,8 @@ public final class TraceEndpoints {
 
   private void traceFlow(Context context) {
     long requestedMs = Requests.getLong(context, "time_ms", LATEST, 0, Requests.MAX_TIME_MS);
-    WindowContext window =
-        node.load(
-            (analyzer, callback) ->
-                analyzer
-                    .getRouting()
-                    .queryContext(selectWindow(analyzer.getState(), requestedMs), callback));
-    Topology topology = window.topology();
+    TracedRoutes routes = loadRoutes(requestedMs);
+    Topology topology = routes.view.getTopology();
     FlowKey key =
         new FlowKey(
             parseHost(context, "source", topology),
@@ -84,14 +84,37 @@ public final class TraceEndpoints {
             parsePort(context, "source_port"),
             parsePort(context, "destination_port"),
             (int) Requests.getLong(context, "protocol", TCP, 0, 255));
-    long timeMs = requestedMs == LATEST ? window.getEndMs() - 1 : requestedMs;
     LearnedHashes hashes = loadHashes(topology);
     Responses.sendJson(
         context,
         new Trace(
-            timeMs,
-            tracePath(window, hashes, key, timeMs),
-            tracePath(window, hashes, key.reverse(), timeMs)));
+            routes.timeMs,
+            tracePath(routes, hashes, key),
+            tracePath(routes, hashes, key.reverse())));
+  }
+
+  private TracedRoutes loadRoutes(long requestedMs) {
+    Optional<PublishedWindow> published =
+        node.query(
+            analyzer ->
+                requestedMs == LATEST || requestedMs >= analyzer.getState().getNextWindowStartMs()
+                    ? Optional.empty()
+                    : Optional.of(TimeSelection.requireWindow(analyzer.getState(), requestedMs)));
+    ArchivePage page = published.map(PublishedWindow::page).orElse(null);
+    if (page != null) {
+      return new TracedRoutes(
+          published.orElseThrow().loadRoutes(node), requestedMs, page.routeMarginMs());
+    }
+    WindowContext window =
+        node.load(
+            (analyzer, callback) ->
+                analyzer
+                    .getRouting()
+                    .queryContext(selectWindow(analyzer.getState(), requestedMs), callback));
+    return new TracedRoutes(
+        window.routing(),
+        requestedMs == LATEST ? window.getEndMs() - 1 : requestedMs,
+        window.settings().computeRouteUncertaintyMs());
   }
 
   /** Returns the hashes of the latest window, if they are available and for {@code topology}. */
@@ -145,13 +168,6 @@ public final class TraceEndpoints {
               + ", got "
               + requestedMs);
     }
-    if (windowStartMs < state.getFirstRecentWindowStartMs()) {
-      throw new NotFoundResponse(
-          "routes are retained from time_ms "
-              + state.getFirstRecentWindowStartMs()
-              + ", got "
-              + requestedMs);
-    }
     return windowStartMs;
   }
 
@@ -182,9 +198,8 @@ public final class TraceEndpoints {
         Requests.parseLong(parameter, Requests.requireParameter(context, parameter), 0, 65_535);
   }
 
-  private static Path tracePath(
-      WindowContext window, LearnedHashes hashes, FlowKey key, long timeMs) {
-    Topology topology = window.topology();
+  private static Path tracePath(TracedRoutes routes, LearnedHashes hashes, FlowKey key) {
+    Topology topology = routes.view.getTopology();
     Set<LearnedHash> usedHashes = new LinkedHashSet<>();
     MemberPredictor recorder =
         new MemberPredictor() {
@@ -204,10 +219,10 @@ public final class TraceEndpoints {
             return link;
           }
         };
-    long uncertaintyMs = window.settings().computeRouteUncertaintyMs();
     TracedPath path =
-        new Tracer(window.routing().withPredictor(recorder))
-            .traceFlow(key, timeMs - uncertaintyMs, timeMs + uncertaintyMs);
+        new Tracer(routes.view.withPredictor(recorder))
+            .traceFlow(
+                key, routes.timeMs - routes.uncertaintyMs, routes.timeMs + routes.uncertaintyMs);
     return new Path(
         path.status().name().toLowerCase(Locale.ROOT),
         path.hops().stream().map(bundle -> describeHop(topology, bundle)).toList(),

@@ -34,8 +34,10 @@ public final class EventViews {
    *
    * @param locations the event's links that are still in the inventory; truncated
    * @param url the console's page with the evidence
+   * @param precision absent if too few events of its kind were measured
    */
-  public record Description(String headline, List<LinkView> locations, String url) {}
+  public record Description(
+      String headline, List<LinkView> locations, String url, @Nullable Precision precision) {}
 
   private final Topology topology;
   private final String consoleUrl;
@@ -66,8 +68,22 @@ public final class EventViews {
   public static String formatImpairment(FeedEvent event) {
     return requireNonNullElse(event.symptom(), Symptom.UNKNOWN).getDescription()
         + " since "
-        + TIME_FORMAT.format(
-            Instant.ofEpochMilli(requireNonNullElse(event.onsetMs(), event.window().startMs())));
+        + formatTime(getOnsetMs(event));
+  }
+
+  public static String formatTime(long timeMs) {
+    return TIME_FORMAT.format(Instant.ofEpochMilli(timeMs));
+  }
+
+  static long getOnsetMs(FeedEvent event) {
+    return requireNonNullElse(event.onsetMs(), event.window().startMs());
+  }
+
+  static List<String> listLinkIds(FeedEvent event) {
+    return switch (event) {
+      case AlarmEvent alarm -> List.of(alarm.link());
+      case AdvisoryEvent advisory -> advisory.links();
+    };
   }
 
   /** Returns the counts, and their span if {@code explanation} states it. */
@@ -113,7 +129,8 @@ public final class EventViews {
             + "/#/link?id="
             + URLEncoder.encode(alarm.link(), StandardCharsets.UTF_8)
             + "&sequence="
-            + requireNonNullElse(alarm.supersedes(), alarm.sequence()));
+            + requireNonNullElse(alarm.supersedes(), alarm.sequence()),
+        Precision.findPrecision(alarm));
   }
 
   private Description describeAdvisory(AdvisoryEvent advisory) {
@@ -126,7 +143,8 @@ public final class EventViews {
                     ? formatImpairment(advisory) + "; " + formatCause(advisory)
                     : formatEnd(advisory.reason())),
         locateLinks(advisory.links()),
-        consoleUrl + "/#/advisory?offset=" + advisory.offset());
+        consoleUrl + "/#/advisory?offset=" + advisory.offset(),
+        Precision.findPrecision(advisory));
   }
 
   private static String formatEnd(Enum<?> reason) {

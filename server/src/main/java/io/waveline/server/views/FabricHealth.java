@@ -16,6 +16,7 @@ import io.waveline.window.verdict.LinkExplanation;
 import io.waveline.window.verdict.LinkSet;
 import io.waveline.window.verdict.Verdict;
 import io.waveline.window.verdict.WindowLine;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +34,9 @@ public final class FabricHealth {
   private static final String MUTED_REASON =
       "An operator closed its alarm, and it has not recovered.";
 
+  private static final Health UNMONITORED =
+      new Health(State.UNKNOWN, "The link cannot raise an alarm; 'waveline doctor' says why.");
+
   private final Topology topology;
   private final @Nullable RoutingView routing;
   private final @Nullable TransitSearch transitSearch;
@@ -46,6 +50,9 @@ public final class FabricHealth {
 
   /** What a device's own problem implies for each of its links. */
   private final Map<String, Health> linkHealthByDevice = new HashMap<>();
+
+  /** By index in the topology of {@link #routing}; null if no link is monitored. */
+  private @Nullable BitSet unmonitoredLinks;
 
   public FabricHealth(Topology topology, FabricSnapshot snapshot) {
     this.topology = topology;
@@ -84,6 +91,9 @@ public final class FabricHealth {
   public Health getLinkHealth(int link) {
     String id = topology.getLinkId(link);
     Health health = healthByLink.getOrDefault(id, defaultHealth);
+    if (unmonitoredLinks != null && !isMonitored(link)) {
+      health = Health.selectWorse(UNMONITORED, health);
+    }
     for (int direction = 0; direction < 2; direction++) {
       String device = topology.getDeviceName(topology.getSourceDevice(2 * link + direction));
       health = Health.selectWorse(linkHealthByDevice.getOrDefault(device, health), health);
@@ -93,6 +103,16 @@ public final class FabricHealth {
         ? Health.selectWorse(
             health, new Health(State.DRAINED, "The routes lead no traffic over this link."))
         : health;
+  }
+
+  /** Returns whether a fault of {@code link} could have raised an alarm in the latest window. */
+  public boolean isMonitored(int link) {
+    if (unmonitoredLinks == null || routing == null) {
+      return false;
+    }
+    Topology analyzed = routing.getTopology();
+    int index = analyzed.equals(topology) ? link : analyzed.findLink(topology.getLinkId(link));
+    return index != Topology.NONE && !unmonitoredLinks.get(index);
   }
 
   /** A host shares the state of its link; a switch shares only its links' problems. */
@@ -240,6 +260,7 @@ public final class FabricHealth {
       snapshot.verdict().details().links().stream()
           .filter(link -> link.status() == LinkExplanation.Status.ALARM)
           .forEach(link -> mutedLinks.add(link.link()));
+      mutedLinks.addAll(snapshot.verdict().window().findings().confirmedAlarms());
     }
     mutedLinks.forEach(link -> markLink(link, State.SUSPECT, MUTED_REASON));
   }
@@ -337,14 +358,10 @@ public final class FabricHealth {
   }
 
   private void addDiagnostics(Diagnostics diagnostics) {
-    if (diagnostics.unmonitored() != null) {
-      listNames(diagnostics.unmonitored().links(), Topology::getLinkId)
-          .forEach(
-              link ->
-                  markLink(
-                      link,
-                      State.UNKNOWN,
-                      "The link cannot raise an alarm; 'waveline doctor' says why."));
+    if (diagnostics.unmonitored() != null
+        && diagnostics.unmonitored().links() != null
+        && routing != null) {
+      unmonitoredLinks = diagnostics.unmonitored().links().decodeLinks();
     }
     diagnostics.slowHosts().forEach(this::markSlowHost);
     diagnostics

@@ -1,7 +1,7 @@
 package io.waveline.server.views;
 
+import io.waveline.cluster.archive.OpenEventHistory;
 import io.waveline.cluster.state.ClusterState;
-import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.MutedAlarm;
 import io.waveline.common.Windows;
 import io.waveline.fabric.forwarding.RoutingView;
@@ -10,16 +10,15 @@ import io.waveline.server.PublicationTracker;
 import io.waveline.server.monitoring.ClusterMonitoring;
 import io.waveline.server.monitoring.GapCause;
 import io.waveline.window.Maintenance;
-import io.waveline.window.WindowContext;
 import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
 import io.waveline.window.verdict.Findings;
 import io.waveline.window.verdict.Verdict;
 import io.waveline.window.verdict.WindowLine;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +48,7 @@ public record FabricSnapshot(
       List<MutedAlarm> mutedAlarms,
       List<AdvisoryEvent> openAdvisories,
       List<Maintenance> maintenance,
-      List<CommittedWindow> windows,
+      List<PublishedWindow> windows,
       Set<GapCause> outages) {}
 
   public static FabricSnapshot load(NodeAccess node) {
@@ -58,63 +57,34 @@ public record FabricSnapshot(
   }
 
   /** Returns the results as of {@code window}. Its verdict has the muted links of that time. */
-  public static FabricSnapshot loadPast(NodeAccess node, CommittedWindow window) {
-    long startMs = window.line().startMs();
+  public static FabricSnapshot loadPast(NodeAccess node, PublishedWindow window) {
+    OpenEventHistory.FeedStates feeds = PastEvents.loadStates(node, window.startMs());
     return loadDetails(
         node,
         new Published(
-            PastEvents.loadOpenEvents(node, Feed.ALARMS, startMs).stream()
-                .map(AlarmEvent.class::cast)
-                .toList(),
+            feeds.alarms().openEvents(),
             List.of(),
-            PastEvents.loadOpenEvents(node, Feed.ADVISORIES, startMs).stream()
-                .map(AdvisoryEvent.class::cast)
-                .toList(),
-            node.query(analyzer -> analyzer.getState().getMaintenance().listPeriods(startMs)),
-            node.query(analyzer -> listRecentWindows(analyzer.getState(), window)),
+            feeds.advisories().openEvents(),
+            window.loadMaintenance(node),
+            node.query(analyzer -> listRecentWindows(analyzer.getState(), window.startMs())),
             Set.of()));
   }
 
   private static FabricSnapshot loadDetails(NodeAccess node, Published published) {
-    List<CommittedWindow> windows = published.windows;
-    Verdict verdict = null;
-    RoutingView routing = null;
-    if (!windows.isEmpty()) {
-      CommittedWindow latest = windows.getFirst();
-      verdict =
-          node.load((analyzer, callback) -> analyzer.getHistory().loadVerdict(latest, callback));
-      routing =
-          node.load(
-              (analyzer, callback) ->
-                  analyzer
-                      .getRouting()
-                      .queryContext(
-                          latest.line().startMs(),
-                          context -> callback.accept(context.map(WindowContext::routing))));
-    }
+    List<PublishedWindow> windows = published.windows;
     return new FabricSnapshot(
         published.openAlarms,
         published.mutedAlarms,
         published.openAdvisories,
         published.maintenance,
-        windows.stream().map(CommittedWindow::line).toList(),
+        windows.stream().map(window -> window.loadLine(node)).toList(),
         windows.stream()
             .skip(1)
-            .flatMap(window -> loadLongerFindings(node, window).stream())
+            .flatMap(window -> window.loadLongerFindings(node).stream())
             .toList(),
-        verdict,
-        routing,
+        windows.isEmpty() ? null : windows.getFirst().loadVerdict(node),
+        windows.isEmpty() ? null : windows.getFirst().loadRoutes(node),
         published.outages.stream().findFirst().orElse(null));
-  }
-
-  /** Returns nothing if the line has all findings, or no reachable node has the verdict. */
-  private static Optional<Findings> loadLongerFindings(NodeAccess node, CommittedWindow window) {
-    if (!window.line().findings().hasFullList(Findings.MAX_LINE_COUNT)) {
-      return Optional.empty();
-    }
-    Optional<Verdict> verdict =
-        node.await((analyzer, callback) -> analyzer.getHistory().loadVerdict(window, callback));
-    return verdict.map(loaded -> loaded.details().findings());
   }
 
   private static Published readState(ClusterState state, PublicationTracker publication) {
@@ -123,18 +93,17 @@ public record FabricSnapshot(
         state.getMutedAlarms(),
         state.getOpenAdvisories(),
         state.listActiveMaintenance(),
-        listRecentWindows(state, state.getLastWindow()),
+        state.getLastWindow() == null
+            ? List.of()
+            : listRecentWindows(state, state.getNextWindowStartMs() - Windows.LENGTH_MS),
         ClusterMonitoring.findOutages(state, publication, System.nanoTime()).keySet());
   }
 
-  private static List<CommittedWindow> listRecentWindows(
-      ClusterState state, @Nullable CommittedWindow latest) {
-    List<CommittedWindow> windows = new ArrayList<>();
-    for (CommittedWindow window = latest;
-        window != null && windows.size() < RECENT_SPAN_MS / Windows.LENGTH_MS;
-        window = state.getRecentWindow(window.line().startMs() - Windows.LENGTH_MS)) {
-      windows.add(window);
-    }
-    return windows;
+  private static List<PublishedWindow> listRecentWindows(ClusterState state, long latestMs) {
+    return LongStream.range(0, RECENT_SPAN_MS / Windows.LENGTH_MS)
+        .mapToObj(age -> PublishedWindow.findWindow(state, latestMs - age * Windows.LENGTH_MS))
+        .takeWhile(Optional::isPresent)
+        .map(Optional::orElseThrow)
+        .toList();
   }
 }

@@ -95,7 +95,7 @@ public final class FabricViews {
         links);
   }
 
-  private static LinkEnd describeEnd(Topology topology, int directedLink) {
+  static LinkEnd describeEnd(Topology topology, int directedLink) {
     int deviceIndex = topology.getSourceDevice(directedLink);
     Device device = topology.getDevice(deviceIndex);
     String interfaceName = topology.getSourceInterface(directedLink);

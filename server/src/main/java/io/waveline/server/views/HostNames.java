@@ -1,5 +1,6 @@
 package io.waveline.server.views;
 
+import io.waveline.common.IpAddress;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import java.util.Optional;
@@ -36,6 +37,11 @@ public final class HostNames {
           filterByName(topology, name -> name.regionMatches(true, 0, labels, 0, labels.length()));
     }
     return devices.length > 0 ? devices : findByLeadingLabels(topology, host);
+  }
+
+  /** Returns the address in {@code text}, unless it has a name. */
+  static Optional<IpAddress> parseAddress(String text) {
+    return FabricSearch.parsePrefix(parseHost(text.strip())).map(Prefix::address);
   }
 
   private static String parseHost(String text) {

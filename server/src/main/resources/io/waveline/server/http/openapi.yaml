@@ -129,6 +129,7 @@ paths:
         - {name: query, in: query, description: Any part of the text; case is ignored. Required without id., schema: {type: string}}
         - {name: id, in: query, description: Selects links by their exact ids instead. They have no health., schema: {type: array, items: {type: string}}}
         - {$ref: "#/components/parameters/SearchLimit"}
+        - {$ref: "#/components/parameters/Time"}
       responses:
         "200":
           description: Links, exact matches first.
@@ -139,7 +140,8 @@ paths:
       summary: A link's position, state, open alarm and advisories, and explanation.
       parameters:
         - {$ref: "#/components/parameters/LinkId"}
-        - {name: window_ms, in: query, description: "The start of a retained window. The whole response then describes that window, without drain advice.", schema: {type: integer}}
+        - {$ref: "#/components/parameters/Time"}
+        - {name: window_ms, in: query, description: "Like time_ms, for a published window only.", schema: {type: integer}}
       responses:
         "200":
           description: The link's state.
@@ -231,7 +233,7 @@ paths:
   /api/v1/devices:
     get:
       summary: Finds devices by name or address.
-      parameters: [{$ref: "#/components/parameters/Query"}, {$ref: "#/components/parameters/SearchLimit"}]
+      parameters: [{$ref: "#/components/parameters/Query"}, {$ref: "#/components/parameters/SearchLimit"}, {$ref: "#/components/parameters/Time"}]
       responses:
         "200":
           description: Devices without their links, exact matches first.
@@ -240,11 +242,65 @@ paths:
   /api/v1/devices/{name}:
     get:
       summary: A device and its links, each with its state.
-      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/Time"}]
       responses:
         "200":
           description: The device.
           content: {application/json: {schema: {$ref: "#/components/schemas/Device"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/devices/{name}/pod:
+    get:
+      summary: The switches of the device's pod, or of its region's core, each with its state.
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/Time"}]
+      responses:
+        "200":
+          description: The pod.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: {type: string}
+                  region: {type: string}
+                  core: {type: boolean}
+                  switches: {type: array, items: {$ref: "#/components/schemas/Device"}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/paths:
+    get:
+      summary: Each link on any path between two hosts, in either direction, with its state.
+      parameters: [{$ref: "#/components/parameters/Source"}, {$ref: "#/components/parameters/Destination"}, {$ref: "#/components/parameters/Time"}]
+      responses:
+        "200":
+          description: The links, ordered by hop.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/PathLink"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/paths/report:
+    get:
+      summary: The same links, and whether the network impaired the traffic between the hosts.
+      parameters: [{$ref: "#/components/parameters/Source"}, {$ref: "#/components/parameters/Destination"}, {$ref: "#/components/parameters/Time"}]
+      responses:
+        "200":
+          description: The report.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PathReport"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/overview:
+    get:
+      summary: The open alarms and advisories, ranked, grouped and counted by pod.
+      parameters: [{$ref: "#/components/parameters/Time"}]
+      responses:
+        "200":
+          description: The overview.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/history:
+    get:
+      summary: The span of time for which link states, topologies and routes are kept.
+      responses:
+        "200":
+          description: The half-open span, and the disk space of its archive on each node.
+          content:
+            application/json:
+              schema: {type: object, properties: {from_ms: {type: integer}, to_ms: {type: integer}, archive_bytes: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/trace:
     get:
@@ -367,6 +423,7 @@ paths:
   /api/v1/monitoring:
     get:
       summary: The share of the links that can raise an alarm now, and why the others cannot.
+      parameters: [{$ref: "#/components/parameters/Time"}]
       responses:
         "200":
           description: The monitoring status.
@@ -457,11 +514,20 @@ components:
     After: {name: after, in: query, description: "Only events with a higher offset. If a restore has lost this offset, the first line is its RestoreEvent.", schema: {type: integer, default: 0}}
     Skip: {name: skip, in: query, description: Leaves out this many events from the start of the feed., schema: {type: integer, default: 0}}
     FeedLimit: {name: limit, in: query, description: No limit by default., schema: {type: integer, minimum: 0}}
-    OpenAt: {name: window_ms, in: query, description: "Selects the events that were open after the window with this start, in order of offset.", schema: {type: integer}}
+    OpenAt: {name: time_ms, in: query, description: "Selects the events that were open after the window with this time, however old, in order of offset. window_ms is a synonym.", schema: {type: integer}}
+    Time:
+      name: time_ms
+      in: query
+      description: >-
+        The response describes the window with this time, in its topology and without drain advice. A time
+        outside the span of /api/v1/history gets 404, but the 30 s after it stand for the present, which is the default.
+      schema: {type: integer}
+    Source: {name: source, in: query, required: true, description: "A host's name or address, alone, with a port or in a URL. A name stands for all addresses of the host.", schema: {type: string}}
+    Destination: {name: destination, in: query, required: true, description: Like source., schema: {type: string}}
     Describe:
       name: describe
       in: query
-      description: Adds headline, locations and url to each event, and leaves out explanation.
+      description: Adds headline, locations, url and precision to each event, and leaves out explanation.
       schema: {type: boolean, default: false}
     Query: {name: query, in: query, required: true, description: Any part of the text; case is ignored., schema: {type: string}}
     SearchLimit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 20}}
@@ -657,6 +723,10 @@ components:
         offset: {type: integer}
         published_ms: {type: integer}
         headline: {type: string, description: Only with describe.}
+        precision:
+          type: object
+          description: Only with describe. The share of simulated events of this kind that had a link fault, by the fabric's faults a week. Absent if too few were measured.
+          properties: {at_40_faults: {type: number}, at_150_faults: {type: number}}
         locations: {type: array, maxItems: 64, description: Only with describe., items: {$ref: "#/components/schemas/Link"}}
         url: {type: string, description: Only with describe. The console's page with the evidence.}
     AlarmEvent:
@@ -757,6 +827,56 @@ components:
         role: {type: string}
         region: {type: string}
         tier: {type: integer, description: Hops to the nearest host.}
+    PathLink:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Health"}]
+      properties:
+        link: {type: string}
+        hop: {type: integer, description: 1 for the source's own links.}
+        from: {$ref: "#/components/schemas/LinkEnd"}
+        to: {$ref: "#/components/schemas/LinkEnd"}
+        forward_share: {type: number, description: "The share of the flows from source to destination, if every hash spreads evenly."}
+        reverse_share: {type: number, description: The same for the opposite direction.}
+    PathReport:
+      type: object
+      properties:
+        conclusion: {enum: [fault, no_route, possible_fault, congestion, unknown, no_fault]}
+        summary: {type: string, description: The conclusion as one sentence.}
+        paths:
+          type: object
+          properties:
+            source: {type: string}
+            destination: {type: string}
+            time_ms: {type: integer}
+            links: {type: array, items: {$ref: "#/components/schemas/PathLink"}}
+            route_problems:
+              type: array
+              items: {type: object, properties: {device: {type: string}, drops_traffic: {type: boolean}, summary: {type: string}}}
+        nearby_events: {type: array, maxItems: 20, description: "Described events of these links within 30 minutes, nearest first.", items: {$ref: "#/components/schemas/FeedEvent"}}
+    Overview:
+      type: object
+      properties:
+        pods:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string, description: That of one of its upper switches.}
+              region: {type: string}
+              core: {type: boolean}
+              switch_count: {type: integer}
+              link_count: {type: integer, description: A link counts for the pod of its lower end.}
+              monitored_link_count: {type: integer}
+              alarm_count: {type: integer}
+              advisory_count: {type: integer}
+        groups:
+          type: array
+          items: {type: object, properties: {scope: {enum: [device, region_pair, pod, region, none]}, name: {type: string}}}
+        alarms: {type: array, description: "Described and ranked. Each has a field group, which is an index into groups.", items: {$ref: "#/components/schemas/AlarmEvent"}}
+        advisories: {type: array, description: Like alarms., items: {$ref: "#/components/schemas/AdvisoryEvent"}}
+        maintenance: {type: array, items: {$ref: "#/components/schemas/Maintenance"}}
+        alarm_event_count: {type: integer, description: The length of the feed at that time.}
+        advisory_event_count: {type: integer}
     Path:
       type: object
       properties:
