@@ -37,9 +37,9 @@ final class Intake implements AdmissionSink {
   private final OutcomeCounts counts;
   private final CaptureClock clock;
   private final Runnable onBackwardStep;
-  private final BinaryWriter messages = new BinaryWriter(DatagramBlock.CAPACITY_BYTES);
   private final ProblemLog problems = new ProblemLog();
   private final AtomicReference<byte @Nullable []> templateSnapshot = new AtomicReference<>();
+  private BinaryWriter messages = SpoolChunk.createBuffer(0);
   private Admission admission;
   private @Nullable Inventory latestInventory;
   private long lastExportTimeMs = Frame.NO_TIME;
@@ -269,9 +269,11 @@ final class Intake implements AdmissionSink {
     long watermarkMs =
         Math.min(
             admission.getWatermarkMs(), clock.isConfirmed() ? Long.MAX_VALUE : knownWindowEndMs);
-    if (messages.size() > 0 || watermarkMs != spooledWatermarkMs) {
-      appender.accept(SpoolChunk.encode(watermarkMs, lastExportTimeMs, messages));
-      messages.clear();
+    if (lastExportTimeMs != Frame.NO_TIME || watermarkMs != spooledWatermarkMs) {
+      appender.accept(SpoolChunk.finishBuffer(watermarkMs, lastExportTimeMs, messages));
+      messages =
+          SpoolChunk.createBuffer(
+              Math.max(messages.size() / 8 * 9, messages.getBuffer().length / 16 * 15));
       spooledWatermarkMs = watermarkMs;
       lastExportTimeMs = Frame.NO_TIME;
     }

@@ -117,6 +117,7 @@ public final class Relay implements Closeable {
   private @Nullable Placement savedPlacement;
   private long savedExportersVersion;
   private final ProgressTimers progress = new ProgressTimers(System.nanoTime() / 1_000_000);
+  private long nextSpoolWriteUs = Long.MIN_VALUE;
   private long savedSenderId;
   private long savedToken;
   private byte @Nullable [] savedTemplates;
@@ -235,8 +236,8 @@ public final class Relay implements Closeable {
     forwarderThread = startThread("forwarder", () -> forwarder.forwardNextChunk(intake));
     threads =
         List.of(
-            startThread("receiver", receiver::receiveBlocks),
-            startThread("intake", this::decodeQueuedBlocks),
+            startThread("receiver", receiver::readSocketsIfOverdue),
+            startThread("intake", this::decodeNextBlock),
             startThread("maintenance", this::awaitAndMaintain));
     Thread.ofPlatform().daemon().name("relay-discovery").start(this::repeatDiscovery);
     LOGGER.info("relay is listening for UDP on {}", receiver.getEndpoints());
@@ -304,15 +305,17 @@ public final class Relay implements Closeable {
     flusher.join();
   }
 
-  private void decodeQueuedBlocks() throws InterruptedException {
+  private void decodeNextBlock() throws InterruptedException {
     inventorySignal.await();
-    receiver.awaitBlocks();
-    for (DatagramBlock block = receiver.pollBlock(); block != null; block = receiver.pollBlock()) {
-      decodeBlock(block);
-      receiver.recycleBlock(block);
+    DatagramBlock block = receiver.takeBlock();
+    decodeBlock(block);
+    // A write and the forwarder's wake-up cost the same for any number of blocks.
+    if (block.getEndUs() >= nextSpoolWriteUs && !receiver.hasQueuedBlock()) {
+      nextSpoolWriteUs = UdpReceiver.getIntervalEndUs(block.getEndUs());
+      intake.flushMessages();
+      spool.writeDeferredChunks();
     }
-    intake.flushMessages();
-    spool.writeDeferredChunks();
+    receiver.recycleBlock(block);
   }
 
   private void decodeBlock(DatagramBlock block) {

@@ -38,6 +38,7 @@ final class Spool {
   private static final int MIN_FILE_COUNT = 16;
   private static final long WRITE_TIMEOUT_MS = 2_000;
   private static final long MAX_WRITE_BYTES = 4 << 20;
+  private static final long MIN_SEPARATE_WRITE_BYTES = 128 << 10;
   private static final long STALL_CHECK_INTERVAL_MS = 20;
 
   /** A file that the reader has finished is sealed after this many chunks, so that it can go. */
@@ -119,8 +120,8 @@ final class Spool {
    */
   synchronized void appendDeferred(SpoolChunk chunk) {
     memoryChunks.add(chunk);
-    memoryBytes += chunk.data().length;
-    deferredBytes += chunk.data().length;
+    memoryBytes += chunk.length();
+    deferredBytes += chunk.length();
     if (deferredBytes > MAX_MEMORY_BYTES / 2) {
       writeDeferredChunks();
     }
@@ -404,7 +405,7 @@ final class Spool {
     long remainingBytes = Math.min(MAX_WRITE_BYTES, maxBytes / MIN_FILE_COUNT);
     for (Deque<SpoolChunk> queue : List.of(readMemoryChunks, memoryChunks)) {
       for (SpoolChunk chunk : queue) {
-        remainingBytes -= chunk.data().length;
+        remainingBytes -= chunk.length();
         if (remainingBytes < 0 && !chunks.isEmpty()) {
           return chunks;
         }
@@ -414,16 +415,23 @@ final class Spool {
     return chunks;
   }
 
-  private static byte[] concatenateChunks(List<SpoolChunk> chunks) {
-    ByteBuffer buffer =
-        ByteBuffer.allocate(chunks.stream().mapToInt(chunk -> chunk.data().length).sum());
-    chunks.forEach(chunk -> buffer.put(chunk.data()));
-    return buffer.array();
+  /** Small chunks share a system call, and large ones are not copied. */
+  private static void writeChunks(
+      Disk.File file, long position, List<SpoolChunk> chunks, int length) throws IOException {
+    if (length / chunks.size() < MIN_SEPARATE_WRITE_BYTES) {
+      ByteBuffer buffer = ByteBuffer.allocate(length);
+      chunks.forEach(chunk -> buffer.put(chunk.data(), 0, chunk.length()));
+      file.write(position, buffer.array(), 0, length);
+      return;
+    }
+    for (SpoolChunk chunk : chunks) {
+      file.write(position, chunk.data(), 0, chunk.length());
+      position += chunk.length();
+    }
   }
 
   private boolean tryWrite(List<SpoolChunk> chunks) {
-    byte[] data = chunks.size() == 1 ? chunks.getFirst().data() : concatenateChunks(chunks);
-    int length = data.length;
+    int length = chunks.stream().mapToInt(SpoolChunk::length).sum();
     try {
       if (output != null
           && output.file().size >= Math.min(MAX_FILE_BYTES, maxBytes / MIN_FILE_COUNT)) {
@@ -444,13 +452,13 @@ final class Spool {
       }
       OpenFile target = output != null ? output : openOutput();
       long position = target.file().size;
-      worker.runAction(() -> target.handle().write(position, data, 0, length));
+      worker.runAction(() -> writeChunks(target.handle(), position, chunks, length));
       if (unreadFiles.size() == 1 && target.file().readPosition == target.file().size) {
         target.file().cachedChunks.addAll(chunks);
       }
       for (SpoolChunk chunk : chunks) {
         target.file().summary.addChunk(target.file().size, chunk);
-        target.file().size += chunk.data().length;
+        target.file().size += chunk.length();
       }
       target.file().chunkCount += chunks.size();
       diskBytes += length;
@@ -518,7 +526,7 @@ final class Spool {
       }
     }
     file.summary.addChunk(file.readPosition, chunk);
-    file.readPosition += chunk.data().length;
+    file.readPosition += chunk.length();
     file.previousExportTimeMs = file.lastExportTimeMs;
     file.lastExportTimeMs = Math.max(file.lastExportTimeMs, chunk.getLastExportTimeMs());
     return chunk;
@@ -526,8 +534,8 @@ final class Spool {
 
   /** Returns the length of a chunk that has left the memory. */
   private int releaseChunk(SpoolChunk chunk) {
-    memoryBytes -= chunk.data().length;
-    return chunk.data().length;
+    memoryBytes -= chunk.length();
+    return chunk.length();
   }
 
   /** A power loss can leave a file empty or starting with zeros, which is damage and no version. */

@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * 0 version u8 | 1 total length u32 | 5 CRC-32C of the rest u32 | 9 watermark i64
  * 17 last export time i64 | 25 messages
  * </pre>
+ *
+ * @param data has the chunk in its first {@code length} bytes
  */
-record SpoolChunk(byte[] data) {
+record SpoolChunk(
+    byte[] data, int length, long firstExportTimeMs, int messageCount, long recordCount) {
   static final int VERSION = 2;
 
   private static final int LENGTH_OFFSET = 1;
@@ -28,15 +31,34 @@ record SpoolChunk(byte[] data) {
   private static final int LAST_EXPORT_TIME_OFFSET = 17;
   private static final int MESSAGES_OFFSET = 25;
 
-  static SpoolChunk encode(long watermarkMs, long lastExportTimeMs, BinaryWriter messages) {
-    byte[] data = new byte[MESSAGES_OFFSET + messages.size()];
+  /** Returns a buffer for {@link #finishBuffer}, to which the caller appends the messages. */
+  static BinaryWriter createBuffer(int capacityBytes) {
+    return new BinaryWriter(capacityBytes).writeRaw(new byte[MESSAGES_OFFSET]);
+  }
+
+  /** The chunk takes over the array of {@code buffer}. */
+  static SpoolChunk finishBuffer(long watermarkMs, long lastExportTimeMs, BinaryWriter buffer) {
+    byte[] data = buffer.getBuffer();
     data[0] = VERSION;
-    LittleEndian.putInt(data, LENGTH_OFFSET, data.length);
+    LittleEndian.putInt(data, LENGTH_OFFSET, buffer.size());
     LittleEndian.putLong(data, WATERMARK_OFFSET, watermarkMs);
     LittleEndian.putLong(data, LAST_EXPORT_TIME_OFFSET, lastExportTimeMs);
-    System.arraycopy(messages.getBuffer(), 0, data, MESSAGES_OFFSET, messages.size());
-    LittleEndian.putInt(data, CHECKSUM_OFFSET, computeChecksum(data));
-    return new SpoolChunk(data);
+    LittleEndian.putInt(data, CHECKSUM_OFFSET, computeChecksum(data, buffer.size()));
+    return countMessages(data, buffer.size());
+  }
+
+  /** Follows the checksum, which has loaded the bytes into the cache. */
+  private static SpoolChunk countMessages(byte[] data, int length) {
+    long firstExportTimeMs = Long.MAX_VALUE;
+    int messageCount = 0;
+    long recordCount = 0;
+    FlowMessage message = new FlowMessage();
+    for (int offset = MESSAGES_OFFSET; offset < length; offset += message.getLength()) {
+      firstExportTimeMs = Math.min(firstExportTimeMs, message.wrap(data, offset).getExportTimeMs());
+      messageCount++;
+      recordCount += message.getRecordCount();
+    }
+    return new SpoolChunk(data, length, firstExportTimeMs, messageCount, recordCount);
   }
 
   /** Throws an {@link IOException} if the chunk at {@code position} is torn or corrupt. */
@@ -49,7 +71,7 @@ record SpoolChunk(byte[] data) {
     if (!isIntact(data)) {
       throw new IOException("checksum mismatch at position " + position);
     }
-    return new SpoolChunk(data);
+    return countMessages(data, data.length);
   }
 
   /**
@@ -67,12 +89,12 @@ record SpoolChunk(byte[] data) {
     if (data.length < MESSAGES_OFFSET || !isIntact(data)) {
       throw new IOException("a chunk is torn or corrupt");
     }
-    return new SpoolChunk(data);
+    return countMessages(data, data.length);
   }
 
   private static boolean isIntact(byte[] data) {
     return data[0] == VERSION
-        && LittleEndian.getInt(data, CHECKSUM_OFFSET) == computeChecksum(data);
+        && LittleEndian.getInt(data, CHECKSUM_OFFSET) == computeChecksum(data, data.length);
   }
 
   long getWatermarkMs() {
@@ -85,7 +107,7 @@ record SpoolChunk(byte[] data) {
 
   boolean hasMessage(Predicate<FlowMessage> condition) {
     FlowMessage message = new FlowMessage();
-    for (int offset = MESSAGES_OFFSET; offset < data.length; offset += message.getLength()) {
+    for (int offset = MESSAGES_OFFSET; offset < length; offset += message.getLength()) {
       if (condition.test(message.wrap(data, offset))) {
         return true;
       }
@@ -94,12 +116,12 @@ record SpoolChunk(byte[] data) {
   }
 
   void forEachMessage(Consumer<FlowMessage> action) {
-    FlowMessage.forEach(data, MESSAGES_OFFSET, data.length - MESSAGES_OFFSET, action);
+    FlowMessage.forEach(data, MESSAGES_OFFSET, length - MESSAGES_OFFSET, action);
   }
 
-  private static int computeChecksum(byte[] data) {
+  private static int computeChecksum(byte[] data, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(data, WATERMARK_OFFSET, data.length - WATERMARK_OFFSET);
+    checksum.update(data, WATERMARK_OFFSET, length - WATERMARK_OFFSET);
     return (int) checksum.getValue();
   }
 }

@@ -15,13 +15,10 @@ final class SpoolFileSummary {
     if (position != byteCount) {
       return;
     }
-    byteCount += chunk.data().length;
+    byteCount += chunk.length();
     lastExportTimeMs = Math.max(lastExportTimeMs, chunk.getLastExportTimeMs());
-    chunk.forEachMessage(
-        message -> {
-          firstExportTimeMs = Math.min(firstExportTimeMs, message.getExportTimeMs());
-          messageCount++;
-          recordCount += message.getRecordCount();
-        });
+    firstExportTimeMs = Math.min(firstExportTimeMs, chunk.firstExportTimeMs());
+    messageCount += chunk.messageCount();
+    recordCount += chunk.recordCount();
   }
 }

@@ -16,16 +16,16 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingDeque;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies datagrams from the sockets into blocks and does nothing else, because what the socket
- * buffer cannot hold is lost. The queue of blocks absorbs pauses of the decoder and the disk.
+ * Copies datagrams from the sockets into blocks. The decoder's thread does that itself while it
+ * keeps up, so that a block is still in its cache. What the socket buffer cannot hold is lost, so a
+ * standby thread takes over whenever the decoder or the disk is slow, and queues the blocks.
  */
 final class UdpReceiver implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(UdpReceiver.class);
@@ -40,11 +40,15 @@ final class UdpReceiver implements Closeable {
 
   private static final int MAX_SOCKETS_PER_ENDPOINT = 64;
   private static final int BLOCK_INTERVAL_MS = 50;
+
+  /** Lets a relay stop although its sockets never become empty. */
+  private static final long MAX_DRAIN_US = 500_000;
+
   private static final int MAX_BATCHES_PER_SOCKET_TURN = 8;
 
   /**
    * A wake-up costs as much as reading 20 datagrams, so the thread pauses to let them collect, for
-   * less time than a 4 Gbit/s burst takes to fill one socket's buffer.
+   * less time than a 4 Gbit/s burst takes to fill half of one socket's buffer.
    */
   private static final long MAX_PAUSE_NS = 10_000_000;
 
@@ -59,9 +63,6 @@ final class UdpReceiver implements Closeable {
   private final Set<Integer> wildcardPorts = new HashSet<>();
   private final DatagramBatch batch = new DatagramBatch();
 
-  /** Wakes the decoder once for all blocks of an interval. */
-  private final Semaphore intervalSignal = new Semaphore(0);
-
   private final BlockingQueue<DatagramBlock> filledBlocks;
   private final BlockingDeque<DatagramBlock> emptyBlocks;
   private final long pauseNs;
@@ -72,6 +73,8 @@ final class UdpReceiver implements Closeable {
   private int nextSocketIndex;
   private boolean hasWarnedOfDrops;
   private volatile long latestToken;
+  private volatile long lastDrainUs;
+  private volatile long blockDeadlineUs = getMonotonicUs();
 
   /** The latest token that precedes every unread datagram, however long it has been waiting. */
   private long drainedToken;
@@ -93,7 +96,7 @@ final class UdpReceiver implements Closeable {
       throw failure;
     }
     int bufferBytes = sockets.getFirst().getBufferBytes();
-    pauseNs = Math.min(MAX_PAUSE_NS, bufferBytes * BURST_NS_PER_BYTE);
+    pauseNs = Math.min(MAX_PAUSE_NS, bufferBytes * BURST_NS_PER_BYTE / 2);
     if (bufferBytes < MIN_ADVISED_SOCKET_BUFFER_BYTES) {
       LOGGER.warn(
           "the UDP receive buffer has only {} bytes, so bursts may be lost; raise net.core.rmem_max to {}",
@@ -119,37 +122,80 @@ final class UdpReceiver implements Closeable {
     return latestToken;
   }
 
-  /** Queues the blocks of {@link #BLOCK_INTERVAL_MS}, at least an empty one if there is room. */
-  void receiveBlocks() throws InterruptedException {
-    long deadlineUs = getMonotonicUs() + BLOCK_INTERVAL_MS * 1000L;
-    for (long remainingUs = deadlineUs - getMonotonicUs();
-        remainingUs > 0;
-        remainingUs = deadlineUs - getMonotonicUs()) {
-      long token = latestToken;
-      BitSet readable = UdpSocket.awaitReadable(sockets, (int) Math.ceilDiv(remainingUs, 1000));
-      boolean isDrained = true;
-      for (int turn = 0; turn < sockets.size() && storeBatch(); turn++) {
-        isDrained &= !readable.get(nextSocketIndex) || receiveDatagrams(nextSocketIndex);
-        nextSocketIndex = (nextSocketIndex + 1) % sockets.size();
-      }
-      if (isDrained && batchIndex == batchSize) {
-        drainedToken = token;
-        LockSupport.parkNanos(Math.min(pauseNs, 1000 * (deadlineUs - getMonotonicUs())));
+  /**
+   * Returns the next block to the decoder, after at most {@link #BLOCK_INTERVAL_MS}. It may be
+   * empty.
+   */
+  DatagramBlock takeBlock() {
+    DatagramBlock next = filledBlocks.poll();
+    for (; next == null; next = filledBlocks.poll()) {
+      if (readSockets(filledBlocks::isEmpty) && filledBlocks.isEmpty()) {
+        LockSupport.parkNanos(pauseNs);
+        long remainingUs = Math.max(0, blockDeadlineUs - getMonotonicUs());
+        var _ = UdpSocket.awaitReadable(sockets, (int) Math.ceilDiv(remainingUs, 1000));
       }
     }
+    return next;
+  }
+
+  boolean hasQueuedBlock() {
+    return !filledBlocks.isEmpty();
+  }
+
+  /**
+   * One step of the standby thread: reads the sockets unless the decoder does within two pauses.
+   */
+  void readSocketsIfOverdue() {
+    long initialDrainUs = lastDrainUs;
+    LockSupport.parkNanos(2 * pauseNs);
+    if (lastDrainUs == initialDrainUs) {
+      drainSockets();
+    }
+    var _ = UdpSocket.awaitReadable(sockets, BLOCK_INTERVAL_MS);
+  }
+
+  /** Queues the waiting datagrams as far as there is room, in at least one block. */
+  synchronized void receiveBlocks() {
+    drainSockets();
     var _ = queueBlock();
-    intervalSignal.release();
   }
 
-  /** Waits for the end of an interval, or for twice its length after receiving has stopped. */
-  void awaitBlocks() throws InterruptedException {
-    if (intervalSignal.tryAcquire(2L * BLOCK_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
-      intervalSignal.drainPermits();
+  private void drainSockets() {
+    long deadlineUs = getMonotonicUs() + MAX_DRAIN_US;
+    boolean isDrained;
+    do {
+      isDrained = readSockets(() -> true);
+    } while (!isDrained && filledBlocks.remainingCapacity() > 0 && getMonotonicUs() < deadlineUs);
+  }
+
+  /** Gives each socket one turn while {@code mayContinue}. Returns whether all are empty. */
+  private synchronized boolean readSockets(BooleanSupplier mayContinue) {
+    long token = latestToken;
+    BitSet unread = UdpSocket.awaitReadable(sockets, 0);
+    for (int turn = 0;
+        turn < sockets.size() && storeBatch() && mayContinue.getAsBoolean();
+        turn++) {
+      if (unread.get(nextSocketIndex) && receiveDatagrams(nextSocketIndex)) {
+        unread.clear(nextSocketIndex);
+      }
+      nextSocketIndex = (nextSocketIndex + 1) % sockets.size();
     }
+    long nowUs = getMonotonicUs();
+    boolean isDrained = unread.isEmpty() && batchIndex == batchSize;
+    if (isDrained) {
+      drainedToken = token;
+      lastDrainUs = nowUs;
+    }
+    if (nowUs >= blockDeadlineUs && queueBlock()) {
+      blockDeadlineUs = getIntervalEndUs(nowUs);
+    }
+    return isDrained;
   }
 
-  @Nullable DatagramBlock pollBlock() {
-    return filledBlocks.poll();
+  /** Returns the first multiple of {@link #BLOCK_INTERVAL_MS} after {@code timeUs}. */
+  static long getIntervalEndUs(long timeUs) {
+    long intervalUs = 1000L * BLOCK_INTERVAL_MS;
+    return timeUs - Math.floorMod(timeUs, intervalUs) + intervalUs;
   }
 
   /** Returns the datagrams that the sockets dropped, or null if the kernel does not report it. */
@@ -190,7 +236,7 @@ final class UdpReceiver implements Closeable {
   }
 
   /** Returns whether the socket is empty. */
-  private boolean receiveDatagrams(int socketIndex) throws InterruptedException {
+  private boolean receiveDatagrams(int socketIndex) {
     batchCollectorPort = collectorPorts.get(socketIndex);
     for (int count = 0; count < MAX_BATCHES_PER_SOCKET_TURN; count++) {
       batchIndex = 0;
@@ -205,7 +251,7 @@ final class UdpReceiver implements Closeable {
   }
 
   /** Copies the rest of the batch into blocks. Returns false if the queue stays full. */
-  private boolean storeBatch() throws InterruptedException {
+  private boolean storeBatch() {
     while (batchIndex < batchSize) {
       if (!block.hasRoom() && !queueBlock()) {
         return false;
@@ -225,12 +271,9 @@ final class UdpReceiver implements Closeable {
     return true;
   }
 
-  private boolean queueBlock() throws InterruptedException {
-    if (filledBlocks.size() >= filledBlocks.remainingCapacity()) {
-      intervalSignal.release();
-    }
+  private boolean queueBlock() {
     block.seal(getMonotonicUs());
-    if (!filledBlocks.offer(block, BLOCK_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
+    if (!filledBlocks.offer(block)) {
       return false;
     }
     DatagramBlock recycled = emptyBlocks.pollFirst();

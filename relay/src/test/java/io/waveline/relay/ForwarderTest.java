@@ -1,5 +1,6 @@
 package io.waveline.relay;
 
+import static io.waveline.relay.TestChunks.encodeChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.BinaryWriter;
@@ -70,7 +71,7 @@ class ForwarderTest {
         .addRecord(new FlowRecord())
         .finish()
         .writeTo(messages);
-    spool.append(SpoolChunk.encode(EXPORT_TIME_MS + 5_000, EXPORT_TIME_MS, messages));
+    spool.append(encodeChunk(EXPORT_TIME_MS + 5_000, EXPORT_TIME_MS, messages));
   }
 
   @AfterEach
@@ -111,7 +112,7 @@ class ForwarderTest {
     spool.close();
     assertThat(spool.poll()).isNull();
     spool.deleteResolvedFiles(Long.MAX_VALUE);
-    spool.append(SpoolChunk.encode(EXPORT_TIME_MS + 60_000, Frame.NO_TIME, new BinaryWriter()));
+    spool.append(encodeChunk(EXPORT_TIME_MS + 60_000, Frame.NO_TIME, new BinaryWriter()));
     runtime.call(() -> cluster.wallClockMs = EXPORT_TIME_MS + 100_000);
     forwarder.handleBackwardStep(UdpReceiver.getMonotonicUs() - 100_000_000);
     spool.append(message);
@@ -138,8 +139,8 @@ class ForwarderTest {
         .start(ModelCluster.LISTED_EXPORTER, 0, 1, EXPORT_TIME_MS + 9_000)
         .finish()
         .writeTo(messages);
-    spool.append(SpoolChunk.encode(EXPORT_TIME_MS + 5_000, EXPORT_TIME_MS + 9_000, messages));
-    spool.append(SpoolChunk.encode(EXPORT_TIME_MS + 5_000, EXPORT_TIME_MS + 9_000, messages));
+    spool.append(encodeChunk(EXPORT_TIME_MS + 5_000, EXPORT_TIME_MS + 9_000, messages));
+    spool.append(encodeChunk(EXPORT_TIME_MS + 5_000, EXPORT_TIME_MS + 9_000, messages));
 
     forwarder.flushSpool(createIntake(9_000));
 
@@ -155,7 +156,7 @@ class ForwarderTest {
         .addRecord(new FlowRecord())
         .finish()
         .writeTo(messages);
-    spool.append(SpoolChunk.encode(futureMs + 5_000, futureMs, messages));
+    spool.append(encodeChunk(futureMs + 5_000, futureMs, messages));
 
     forwardUntil(
         75_000, () -> cluster.heartbeatCount > 8 && !cluster.recordCountByMessage.isEmpty());

@@ -1,5 +1,6 @@
 package io.waveline.relay;
 
+import static io.waveline.relay.TestChunks.encodeChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.BinaryWriter;
@@ -100,7 +101,7 @@ class IntakeTest {
   void keepsSpooledMessagesAfterAStartWithAClockThatIsBehind() {
     Intake intake = createIntake(-HOUR_US, null);
     intake.recordCommit(START_US / 1000);
-    SpoolChunk chunk = SpoolChunk.encode(START_US / 1000, START_US / 1000, new BinaryWriter());
+    SpoolChunk chunk = encodeChunk(START_US / 1000, START_US / 1000, new BinaryWriter());
     assertThat(intake.isFromFuture(chunk, monotonicUs)).isFalse();
   }
 

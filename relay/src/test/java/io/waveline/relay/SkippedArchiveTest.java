@@ -1,5 +1,6 @@
 package io.waveline.relay;
 
+import static io.waveline.relay.TestChunks.encodeChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.BinaryWriter;
@@ -124,7 +125,7 @@ class SkippedArchiveTest {
           .addRecord(new FlowRecord())
           .finish()
           .writeTo(messages);
-      spool.append(SpoolChunk.encode(1000 * (second - 3), 1000 * second, messages));
+      spool.append(encodeChunk(1000 * (second - 3), 1000 * second, messages));
     }
   }
 

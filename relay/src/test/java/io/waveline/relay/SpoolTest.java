@@ -1,5 +1,6 @@
 package io.waveline.relay;
 
+import static io.waveline.relay.TestChunks.encodeChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -164,8 +165,7 @@ class SpoolTest {
             .start(
                 () ->
                     listRange(0, 34)
-                        .forEach(
-                            timeMs -> spool.append(SpoolChunk.encode(timeMs, timeMs, messages))));
+                        .forEach(timeMs -> spool.append(encodeChunk(timeMs, timeMs, messages))));
     while (writer.isAlive() && spool.getSizeBytes() <= 32 << 20) {
       Thread.sleep(10);
     }
@@ -207,7 +207,7 @@ class SpoolTest {
     Spool spool = new Spool(countingDisk, 64 << 20);
     List<Long> watermarks = new ArrayList<>();
     for (long timeMs : listRange(0, 20)) {
-      spool.appendDeferred(SpoolChunk.encode(timeMs, timeMs, new BinaryWriter()));
+      spool.appendDeferred(encodeChunk(timeMs, timeMs, new BinaryWriter()));
       if (timeMs == 7) {
         watermarks.addAll(readWatermarks(spool));
       }
@@ -258,8 +258,7 @@ class SpoolTest {
 
   private static void appendChunks(Spool spool, long from, long to) {
     BinaryWriter messages = createMessages(CHUNK_BYTES - 25);
-    listRange(from, to)
-        .forEach(timeMs -> spool.append(SpoolChunk.encode(timeMs, timeMs, messages)));
+    listRange(from, to).forEach(timeMs -> spool.append(encodeChunk(timeMs, timeMs, messages)));
   }
 
   /** Returns one message of {@code length} bytes, of which only the length field is set. */
