@@ -24,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Encodes a frame as a version byte, a type byte, fixed-width fields and an optional payload. */
 public final class FrameCodec {
@@ -56,6 +57,7 @@ public final class FrameCodec {
   private static final int IDENTITY = 73;
   private static final int EXPORTERS = 74;
   private static final int MEMBERS = 75;
+  private static final int BATCH_HEADER_BYTES = 2 + 4 * Long.BYTES + Integer.BYTES;
   private static final byte[] NO_PAYLOAD = {};
 
   private FrameCodec() {}
@@ -96,14 +98,7 @@ public final class FrameCodec {
               reader.readList(_ -> Endpoint.parse(reader.readString())));
       case EXPORTERS -> readExporters(reader);
       case PLACEMENT_REQUEST -> new PlacementRequest();
-      case BATCH, TIMELY_BATCH ->
-          new Batch(
-              reader.readLong(),
-              reader.readLong(),
-              reader.readLong(),
-              reader.readLong(),
-              reader.readInt(),
-              copyPayload(data, reader));
+      case BATCH, TIMELY_BATCH -> readBatch(reader, () -> copyPayload(data, reader));
       case HEARTBEAT ->
           new Heartbeat(
               reader.readLong(),
@@ -148,6 +143,34 @@ public final class FrameCodec {
       case ACKNOWLEDGEMENT -> new Acknowledgement(reader.readLong(), copyPayload(data, reader));
       default -> throw new InvalidInputException("unknown ingest frame type " + type);
     };
+  }
+
+  /** Returns arrays for a frame from a sender, with which a batch is decoded without a copy. */
+  public static byte[][] allocateParts(int frameSize) {
+    return frameSize <= BATCH_HEADER_BYTES
+        ? new byte[][] {new byte[frameSize]}
+        : new byte[][] {new byte[BATCH_HEADER_BYTES], new byte[frameSize - BATCH_HEADER_BYTES]};
+  }
+
+  /** Like {@link #decode}. A batch takes over its messages if they are a part of their own. */
+  public static Frame decodeParts(byte[][] parts) {
+    if (parts.length == 2 && parts[0].length == BATCH_HEADER_BYTES) {
+      BinaryReader header = new BinaryReader(parts[0]);
+      if (header.readByte() == VERSION && header.readByte() == BATCH) {
+        return readBatch(header, () -> parts[1]);
+      }
+    }
+    return decode(Connection.joinParts(parts));
+  }
+
+  private static Batch readBatch(BinaryReader header, Supplier<byte[]> messages) {
+    return new Batch(
+        header.readLong(),
+        header.readLong(),
+        header.readLong(),
+        header.readLong(),
+        header.readInt(),
+        messages.get());
   }
 
   private static void writeHeader(Frame frame, BinaryWriter header) {

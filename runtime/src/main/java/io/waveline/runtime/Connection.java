@@ -1,5 +1,7 @@
 package io.waveline.runtime;
 
+import java.nio.ByteBuffer;
+
 /**
  * An ordered stream of frames, each a 32-bit little-endian length and that many bytes. The peer
  * receives a prefix of the frames sent. A partition, a pause or a power loss is silent, so
@@ -47,6 +49,18 @@ public interface Connection {
     return (int) size;
   }
 
+  /** Returns the concatenation of {@code parts}, which may be the only one itself. */
+  static byte[] joinParts(byte[]... parts) {
+    if (parts.length == 1) {
+      return parts[0];
+    }
+    ByteBuffer frame = ByteBuffer.allocate(getFrameSize(parts));
+    for (byte[] part : parts) {
+      frame.put(part);
+    }
+    return frame.array();
+  }
+
   /** Receives the events of one connection. */
   interface Handler {
     /**
@@ -54,6 +68,19 @@ public interface Connection {
      * logged and closes the connection, after which {@link #onClosed} is called.
      */
     void onFrame(Connection connection, byte[] frame);
+
+    /**
+     * Returns the arrays that the next frame is read into, with {@code frameSize} bytes in all. A
+     * connection within a process passes the sender's parts instead, which must not be modified.
+     */
+    default byte[][] allocateFrame(int frameSize) {
+      return new byte[][] {new byte[frameSize]};
+    }
+
+    /** Like {@link #onFrame}, for a handler that avoids the concatenation of {@code parts}. */
+    default void onFrameParts(Connection connection, byte[][] parts) {
+      onFrame(connection, joinParts(parts));
+    }
 
     /** Reports, at most once, that the connection failed or that the peer closed it. */
     void onClosed(Connection connection, String reason);

@@ -1,7 +1,6 @@
 package io.waveline.runtime;
 
 import io.waveline.common.InvalidInputException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,8 +16,8 @@ final class LocalConnection implements Connection {
   private final EventLoop loop;
   private @Nullable LocalConnection peer;
   private @Nullable Handler handler;
-  private List<byte[]> unsentFrames = new ArrayList<>();
-  private List<byte[]> unreadFrames = List.of();
+  private List<byte[][]> unsentFrames = new ArrayList<>();
+  private List<byte[][]> unreadFrames = List.of();
   private long queuedBytes;
   private boolean transferring;
   private boolean open = true;
@@ -49,12 +48,8 @@ final class LocalConnection implements Connection {
     if (!open) {
       return;
     }
-    ByteBuffer frame = ByteBuffer.allocate(Connection.getFrameSize(parts));
-    for (byte[] part : parts) {
-      frame.put(part);
-    }
-    unsentFrames.add(frame.array());
-    queuedBytes += frame.capacity();
+    queuedBytes += Connection.getFrameSize(parts);
+    unsentFrames.add(parts);
     writable &= queuedBytes < HIGH_WATER_MARK_BYTES;
     if (!transferring) {
       transferring = true;
@@ -94,7 +89,7 @@ final class LocalConnection implements Connection {
   }
 
   private void transferFrames() {
-    List<byte[]> frames = unsentFrames;
+    List<byte[][]> frames = unsentFrames;
     transferring = open && !frames.isEmpty();
     if (transferring) {
       unsentFrames = new ArrayList<>();
@@ -107,15 +102,15 @@ final class LocalConnection implements Connection {
   }
 
   private void deliverFrames() {
-    List<byte[]> frames = unreadFrames;
+    List<byte[][]> frames = unreadFrames;
     if (!reading || frames.isEmpty()) {
       return;
     }
     unreadFrames = List.of();
-    long byteCount = frames.stream().mapToLong(frame -> frame.length).sum();
+    long byteCount = frames.stream().mapToLong(Connection::getFrameSize).sum();
     runOnPeer(other -> other.finishTransfer(byteCount));
     try {
-      frames.forEach(frame -> notifyHandler(target -> target.onFrame(this, frame)));
+      frames.forEach(parts -> notifyHandler(target -> target.onFrameParts(this, parts)));
     } catch (InvalidInputException failure) {
       closeAndNotify(String.valueOf(failure.getMessage()));
     }

@@ -1,5 +1,6 @@
 package io.waveline.consensus.peer;
 
+import java.util.List;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.runtime.Connection;
@@ -47,6 +48,7 @@ public final class PeerMessenger {
   private final String clusterId;
   private final int localId;
   private final Endpoint localAddress;
+  private final BlockPool blockPool = new BlockPool();
   private final HistoryFilter historyFilter = new HistoryFilter();
   private final Map<Channel, Consumer<PeerMessage>> handlers = new EnumMap<>(Channel.class);
   private final Map<Channel, IntConsumer> failureListeners = new EnumMap<>(Channel.class);
@@ -194,6 +196,13 @@ public final class PeerMessenger {
           onResult.accept(true);
         },
         () -> onResult.accept(false));
+  }
+
+  /**
+   * Reuses the {@link PeerMessage#tail} of {@code message}. Call it at most once, after any use.
+   */
+  public void recycleTail(PeerMessage message) {
+    message.tail().forEach(blockPool::recyclePart);
   }
 
   public long getQueuedBytes(int peerId, Channel channel) {
@@ -413,9 +422,31 @@ public final class PeerMessenger {
         return;
       }
       byte[] frame = splitter.joinFrame(received);
-      if (frame == null) {
-        return;
+      if (frame != null) {
+        handleFrame(handshake, frame, List.of());
       }
+    }
+
+    @Override
+    public byte[][] allocateFrame(int frameSize) {
+      return handshake != null && handshake.channel() == Channel.SEGMENT
+          ? blockPool.allocateParts(frameSize)
+          : Connection.Handler.super.allocateFrame(frameSize);
+    }
+
+    @Override
+    public void onFrameParts(Connection source, byte[][] parts) {
+      if (handshake != null
+          && parts[0].length == BlockPool.BLOCK_BYTES
+          && parts[0][0] == Frames.MESSAGE) {
+        lastFrameMs = loop.getMonotonicMs();
+        handleFrame(handshake, parts[0], List.of(parts).subList(1, parts.length));
+      } else {
+        onFrame(source, Connection.joinParts(parts));
+      }
+    }
+
+    private void handleFrame(Handshake handshake, byte[] frame, List<byte[]> tail) {
       Channel channel = handshake.channel();
       BinaryReader reader = new BinaryReader(frame);
       int type = reader.readByte();
@@ -427,18 +458,19 @@ public final class PeerMessenger {
         sendPaddedFrame(Frames.PONG, new byte[reader.getRemaining()]);
         return;
       }
-      receivedBytes.merge(channel, (long) reader.getRemaining(), Long::sum);
-      dispatch(
-          channel,
+      PeerMessage message =
           new PeerMessage(
               handshake.senderId(),
               frame,
               reader.getPosition(),
+              tail,
               response -> {
                 if (requestId != 0) {
                   sendFrame(channel, Frames.RESPONSE, requestId, response);
                 }
-              }));
+              });
+      receivedBytes.merge(channel, (long) message.getLength(), Long::sum);
+      dispatch(channel, message);
     }
 
     @Override

@@ -254,7 +254,12 @@ final class SimulatedConnection implements Connection {
     notifyHandler(
         target -> {
           try {
-            target.onFrame(this, frame);
+            byte[][] parts = target.allocateFrame(frame.length);
+            ByteBuffer source = ByteBuffer.wrap(frame);
+            for (byte[] part : parts) {
+              source.get(part);
+            }
+            target.onFrameParts(this, parts);
           } catch (InvalidInputException failure) {
             LOGGER.warn("closing connection to {}: {}", getRemoteAddress(), failure.getMessage());
             close();

@@ -6,28 +6,32 @@ import io.waveline.common.LittleEndian;
 import io.waveline.runtime.Connection;
 import org.jspecify.annotations.Nullable;
 
-/** Copies incoming bytes straight into each frame's final array, without a cumulation buffer. */
+/** Copies incoming bytes straight into each frame's final arrays, without a cumulation buffer. */
 final class FrameAssembler {
   private final byte[] header = new byte[Integer.BYTES];
-  private byte @Nullable [] frame;
+  private byte @Nullable [][] parts;
+  private int partIndex;
   private int filledBytes;
 
   /** Consumes {@code input} up to the end of one frame; returns null if the frame is unfinished. */
-  byte @Nullable [] readFrame(ByteBuf input) {
-    if (frame == null && fillArray(header, input)) {
+  byte @Nullable [][] readFrame(ByteBuf input, Connection.Handler handler) {
+    if (parts == null && fillArray(header, input)) {
       long frameSize = Integer.toUnsignedLong(LittleEndian.getInt(header, 0));
       if (frameSize > Connection.MAX_FRAME_BYTES) {
         throw new InvalidInputException(
             "frame length %d exceeds the limit of %d; does only one side use TLS?"
                 .formatted(frameSize, Connection.MAX_FRAME_BYTES));
       }
-      frame = new byte[(int) frameSize];
+      parts = handler.allocateFrame((int) frameSize);
+      partIndex = 0;
     }
-    byte[] result = frame;
-    if (result == null || !fillArray(result, input)) {
-      return null;
+    byte[][] result = parts;
+    for (; result != null && partIndex < result.length; partIndex++) {
+      if (!fillArray(result[partIndex], input)) {
+        return null;
+      }
     }
-    frame = null;
+    parts = null;
     return result;
   }
 

@@ -143,9 +143,9 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
         () -> {
           try {
             while (open && established && handler != null && input.isReadable()) {
-              byte[] frame = assembler.readFrame(input);
-              if (frame != null) {
-                handler.onFrame(this, frame);
+              byte[][] parts = assembler.readFrame(input, handler);
+              if (parts != null) {
+                handler.onFrameParts(this, parts);
               }
             }
           } catch (InvalidInputException failure) {

@@ -191,6 +191,10 @@ final class SegmentTransport {
   private void handleMessage(PeerMessage message, BiConsumer<Integer, List<ListedCopy>> onOffer) {
     BinaryReader reader = message.createReader().requireVersion("segment message", VERSION);
     int type = reader.readByte();
+    if (type != WRITE && !message.tail().isEmpty()) {
+      handleMessage(message.joinTail(), onOffer);
+      return;
+    }
     switch (type) {
       case WRITE -> handleWrite(message, reader);
       case READ -> handleRead(message, SegmentId.readFrom(reader));
@@ -212,22 +216,24 @@ final class SegmentTransport {
     int expectedChecksum = reader.readInt();
     CRC32C checksum = new CRC32C();
     checksum.update(message.frame(), reader.getPosition(), reader.getRemaining());
-    if ((int) checksum.getValue() == expectedChecksum) {
-      Content content = new Content(id, List.of(message.frame()), reader.getPosition());
-      logs.apply(id.kind())
-          .append(
-              content,
-              synced ->
-                  message.respond(
-                      synced
-                          ? new BinaryWriter()
-                              .writeRaw(SUCCESS)
-                              .writeVarLong(workBacklogMs)
-                              .toByteArray()
-                          : FAILURE));
-    } else {
+    message.tail().forEach(checksum::update);
+    if ((int) checksum.getValue() != expectedChecksum) {
       message.respond(FAILURE);
+      return;
     }
+    logs.apply(id.kind())
+        .append(
+            new Content(id, message.listParts(), reader.getPosition()),
+            synced -> {
+              messenger.recycleTail(message);
+              message.respond(
+                  synced
+                      ? new BinaryWriter()
+                          .writeRaw(SUCCESS)
+                          .writeVarLong(workBacklogMs)
+                          .toByteArray()
+                      : FAILURE);
+            });
   }
 
   private void handleList(PeerMessage message, long windowStartMs) {

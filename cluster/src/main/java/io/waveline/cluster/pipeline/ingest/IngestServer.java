@@ -108,14 +108,24 @@ public final class IngestServer implements Connection.Handler {
   }
 
   @Override
+  public byte[][] allocateFrame(int frameSize) {
+    return FrameCodec.allocateParts(frameSize);
+  }
+
+  @Override
   public void onFrame(Connection connection, byte[] data) {
+    onFrameParts(connection, new byte[][] {data});
+  }
+
+  @Override
+  public void onFrameParts(Connection connection, byte[][] parts) {
     idleTimesMs.put(connection, 0L);
     TunnelHandler tunnel = tunnels.get(connection);
     if (tunnel != null) {
-      tunnel.onFrame(connection, data);
+      tunnel.onFrameParts(connection, parts);
       return;
     }
-    switch (FrameCodec.decode(data)) {
+    switch (FrameCodec.decodeParts(parts)) {
       case Frame.Tunnel request -> openTunnel(connection, request.ingestAddress());
       case Frame.Batch batch -> handleBatch(connection, batch);
       case Frame.Routes routes -> handleRoutes(connection, routes);
@@ -130,7 +140,7 @@ public final class IngestServer implements Connection.Handler {
               connection,
               attempt == null ? createStatus() : new Frame.PlacementReply(attempt.placement()));
       case Frame.Heartbeat heartbeat -> {
-        onHeartbeat.accept(heartbeat, data);
+        onHeartbeat.accept(heartbeat, Connection.joinParts(parts));
         FrameCodec.send(connection, createStatus());
       }
       case Frame other ->
