@@ -35,7 +35,7 @@ public record PeerMessage(
 
   /** Returns a reader of the content in {@link #frame}, whose positions are offsets in it. */
   public BinaryReader createReader() {
-    return new BinaryReader(frame, offset, getLength());
+    return new BinaryReader(frame, offset, frame.length - offset);
   }
 
   /** Answers a request, once and at any later time. Does nothing for other messages. */
