@@ -5,6 +5,8 @@
 root=$(readlink -f "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../../..")
 # shellcheck source=bin/find-jdk.sh
 source "$root/bin/find-jdk.sh"
+# shellcheck source=tools/benchmarks/scripts/relay-status.sh
+source "$root/tools/benchmarks/scripts/relay-status.sh"
 waveline=$(readlink -f "${WAVELINE:-$root/bin/waveline}")
 export WAVELINE=$waveline
 "$root/bin/waveline" --version >/dev/null
@@ -52,27 +54,4 @@ count_records() {
 print_result() {
   awk -v name="$1" "BEGIN { records = $2; seconds = $3
     printf \"%-34s %11d records %8.1f CPU-s %9d records per CPU-second\n\", name, records, seconds, records / seconds }"
-}
-
-# Prints what became of the datagrams that reached the relays' ports.
-# usage: print_relay_outcomes STATUS_FILE...
-print_relay_outcomes() {
-  jq -rs '
-    "relays: \(map(.received_datagram_count) | add) datagrams read," +
-      " \(map(.dropped_datagram_count) | add) dropped at the sockets," +
-      " \(map(.dropped_spool_bytes) | add) bytes dropped by the spools," +
-      " \(map(.buffered_bytes) | add) bytes without an outcome",
-    (map(.statuses | to_entries[]) | group_by(.key)[] |
-      "  \(.[0].key): \(map(.value.message_count) | add) datagrams, \(map(.value.record_count) | add) records")
-  ' "$@"
-}
-
-# Waits up to two minutes until the relays have all outcomes of the windows before END_MS.
-# usage: await_publication END_MS STATUS_FILE...
-await_publication() {
-  local deadline=$((EPOCHSECONDS + 120))
-  until jq -es "all(.committed_ms >= $1 and .buffered_bytes == 0)" "${@:2}" >/dev/null ||
-    ((EPOCHSECONDS > deadline)); do
-    sleep 1
-  done
 }
