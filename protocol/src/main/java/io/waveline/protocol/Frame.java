@@ -27,8 +27,17 @@ public sealed interface Frame {
 
   long NO_HISTORY = 0;
 
-  /** Sender to any node: requests its {@link Identity}. */
-  record Identify() implements Frame {}
+  /**
+   * Sender to any node: requests its {@link Identity}.
+   *
+   * @param senderId unless it is 0, the batches that the node holds of this sender are also
+   *     answered on this connection
+   */
+  record Identify(long senderId) implements Frame {
+    public Identify() {
+      this(0);
+    }
+  }
 
   /**
    * Node to sender: the cluster that the node belongs to.

@@ -84,7 +84,8 @@ public final class FrameCodec {
       case PING ->
           reader.getRemaining() < Long.BYTES ? new Ping() : new Frame.TimedPing(reader.readLong());
       case PONG -> new Frame.Pong(reader.readLong());
-      case IDENTIFY -> new Frame.Identify();
+      case IDENTIFY ->
+          new Frame.Identify(reader.getRemaining() < Long.BYTES ? 0 : reader.readLong());
       case IDENTITY ->
           new Frame.Identity(
               reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readString());
@@ -176,6 +177,8 @@ public final class FrameCodec {
   private static void writeHeader(Frame frame, BinaryWriter header) {
     switch (frame) {
       case Ping _ -> header.writeByte(PING);
+      case Frame.Identify(long senderId) when senderId != 0 ->
+          header.writeByte(IDENTIFY).writeLong(senderId);
       case Frame.Identify _ -> header.writeByte(IDENTIFY);
       case Frame.Identity identity ->
           header

@@ -36,6 +36,7 @@ class FrameCodecTest {
         arguments(new Frame.Ping(), "0101"),
         arguments(new Frame.PlacementRequest(), "0102"),
         arguments(new Frame.Identify(), "0108"),
+        arguments(new Frame.Identify(7), "0108" + SEVEN),
         arguments(new Frame.Identity(1, 7, true, "a"), "0149" + ONE + SEVEN + "010161"),
         arguments(new Frame.MembersRequest(), "010a"),
         arguments(

@@ -44,6 +44,7 @@ public final class FailingSteps {
   final Set<Long> queriedWindows = new HashSet<>();
   private final Set<SimulatedMachine> defectiveMachines = new HashSet<>();
 
+  private final Set<SimulatedMachine> stalledMachines = new HashSet<>();
   private int killCount;
   private long workerCostMs;
 
@@ -66,6 +67,10 @@ public final class FailingSteps {
 
   public boolean isFailing(long startMs) {
     return modesByWindow.containsKey(startMs);
+  }
+
+  void stallWorkersOn(SimulatedMachine machine) {
+    stalledMachines.add(machine);
   }
 
   void failAllWindowsOn(SimulatedMachine machine) {
@@ -104,7 +109,7 @@ public final class FailingSteps {
       @Override
       public WindowWorker createWorker(WindowContext context, CounterPool pool) {
         queriedWindows.add(context.startMs());
-        machine.chargeComputeTimeMs(workerCostMs);
+        machine.chargeComputeTimeMs(stalledMachines.contains(machine) ? 200_000 : workerCostMs);
         Mode mode = modesByWindow.get(context.startMs());
         boolean isKilled =
             mode == Mode.WORKER_IS_ALWAYS_KILLED

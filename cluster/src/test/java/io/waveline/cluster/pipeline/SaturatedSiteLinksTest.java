@@ -39,12 +39,16 @@ class SaturatedSiteLinksTest {
 
   @Test
   void publishesABacklogOverLinksThatDropATenthOfThePackets() {
-    assertBacklogIsPublished(1, 0.1, HIGH_COPY_COUNT);
+    assertBacklogIsPublished(runOutage(1, 0.1, HIGH_COPY_COUNT, /* isLive= */ false));
   }
 
-  @Test
-  void publishesASmallBacklogOverLinksThatDropThreeTenthsOfThePackets() {
-    assertBacklogIsPublished(1, 0.3, LOW_COPY_COUNT);
+  @ParameterizedTest
+  @ValueSource(ints = {LOW_COPY_COUNT, HIGH_COPY_COUNT})
+  void publishesABacklogAndKeepsAllOwnersOverLinksThatDropThreeTenthsOfThePackets(int copyCount) {
+    Result result = runOutage(1, 0.3, copyCount, /* isLive= */ false);
+
+    assertBacklogIsPublished(result);
+    assertThat(result.minOwnerCount()).isEqualTo(NODE_COUNT);
   }
 
   @Test
@@ -55,11 +59,19 @@ class SaturatedSiteLinksTest {
     assertThat(result.outcomes()).isSubsetOf(ACKED, Outcome.SKIPPED);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {LOW_COPY_COUNT, HIGH_COPY_COUNT})
-  void keepsAllOwnersWhileTheLinksDropThreeTenthsOfThePackets(int copyCount) {
-    assertThat(runOutage(1, 0.3, copyCount, /* isLive= */ false).minOwnerCount())
-        .isEqualTo(NODE_COUNT);
+  @Test
+  void excludesAStalledMemberThatAnswersPingsWhileTheLinksAreCongested() {
+    Deployment deployment = startBacklog(1, 0.3, HIGH_COPY_COUNT, /* isLive= */ false);
+    PipelineCluster cluster = deployment.cluster();
+    int ownerId = cluster.findPlainOwnerId();
+    assertThat(cluster.getStatistics(ownerId).ownedShardCount()).isPositive();
+
+    cluster.failingSteps.stallWorkersOn(cluster.getMachine(ownerId));
+    // This load keeps the links saturated.
+    sendLiveWindows(
+        cluster, deployment.senders(), 2 * HIGH_COPY_COUNT, END_WINDOW - 12, END_WINDOW + 3);
+
+    assertThat(cluster.getStatistics(ownerId).ownedShardCount()).isZero();
   }
 
   @Test
@@ -90,9 +102,7 @@ class SaturatedSiteLinksTest {
   /** {@code minOwnerCount} covers the last minute. */
   private record Result(Set<Outcome> outcomes, long unpublishedWindowCount, long minOwnerCount) {}
 
-  private static void assertBacklogIsPublished(long seed, double dropProbability, int copyCount) {
-    Result result = runOutage(seed, dropProbability, copyCount, /* isLive= */ false);
-
+  private static void assertBacklogIsPublished(Result result) {
     assertThat(result.outcomes()).containsOnly(ACKED);
     assertThat(result.unpublishedWindowCount())
         .as("unpublished windows after the outage")

@@ -20,6 +20,10 @@ final class Backlog {
       this.submittedMs = submittedMs;
     }
 
+    boolean hasReceipt() {
+      return hasReceipt;
+    }
+
     long getWindowStartMs() {
       return batch.windowStartMs();
     }

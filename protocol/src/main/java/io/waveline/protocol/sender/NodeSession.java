@@ -45,9 +45,9 @@ final class NodeSession implements Connection.Handler {
 
     void onFrame(NodeSession session, Frame frame);
 
-    void onWritable(NodeSession session);
+    long getSenderId();
 
-    void onDisconnected(NodeSession session);
+    void onWritable(NodeSession session);
 
     /** Returns a node outside {@code excludedNodes} that answers on a direct connection, if any. */
     default @Nullable NodeSession selectTunnelNode(Set<Endpoint> excludedNodes) {
@@ -202,6 +202,9 @@ final class NodeSession implements Connection.Handler {
     triedTunnelNodes.clear();
     lastFailure = "no answer";
     if (frame instanceof Status newStatus) {
+      if (status.equals(NO_STATUS)) {
+        queue.requeueCommitted(newStatus.committedMs());
+      }
       status = newStatus;
     }
     listener.onFrame(this, frame);
@@ -224,7 +227,7 @@ final class NodeSession implements Connection.Handler {
     isIdentityRejected = false;
     status = NO_STATUS;
     lastFailure = reason;
-    listener.onDisconnected(this);
+    queue.requeueUndelivered();
   }
 
   @Override
@@ -276,7 +279,7 @@ final class NodeSession implements Connection.Handler {
 
   private void sendPing() {
     if (!hasAnswered) {
-      send(new Frame.Identify());
+      send(new Frame.Identify(queue.isEmpty() ? 0 : listener.getSenderId()));
     }
     send(new Frame.Ping());
   }

@@ -100,14 +100,22 @@ final class OwnerQueue {
     return sentById.remove(requestId);
   }
 
-  /** Queues every sent batch again, because answers come on the connection of the request. */
-  void requeueSent() {
-    for (Request request : sentById.values()) {
+  /** Queues the sent batches without a receipt again, after their connection has failed. */
+  void requeueUndelivered() {
+    requeueSent(request -> !request.hasReceipt());
+  }
+
+  /** Queues the sent batches again whose answers may have gone to a previous connection. */
+  void requeueCommitted(long committedMs) {
+    requeueSent(request -> request.getWindowStartMs() < committedMs);
+  }
+
+  private void requeueSent(Predicate<Request> condition) {
+    for (Request request : sentById.values().stream().filter(condition).toList()) {
+      removeSent(request.id);
       backlog.setReceipt(request, false);
       add(request);
     }
-    sentById.clear();
-    outstandingLookupIds.clear();
   }
 
   /** Defers the sent batches whose window has been committed at many checks in a row. */

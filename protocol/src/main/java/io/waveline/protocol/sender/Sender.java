@@ -560,8 +560,8 @@ public final class Sender {
     }
 
     @Override
-    public void onDisconnected(NodeSession session) {
-      session.getQueue().requeueSent();
+    public long getSenderId() {
+      return senderId;
     }
   }
 }

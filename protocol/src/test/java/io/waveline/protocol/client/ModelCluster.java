@@ -121,7 +121,6 @@ public final class ModelCluster {
   /** Makes the open connections silent, as in TCP's backoff after a cut. New ones work. */
   public void silenceConnections() {
     silentConnections.addAll(nodeByConnection.keySet());
-    heldBatches.clear();
     forgetConnections();
   }
 
@@ -261,7 +260,13 @@ public final class ModelCluster {
             new Frame.Members(historyId, clusterId, List.of(new Endpoint("127.0.0.1", 7400))));
         return;
       }
-      if (frame instanceof Frame.Identify) {
+      if (frame instanceof Frame.Identify(long senderId)) {
+        heldBatches.stream()
+            .filter(held -> held.batch().senderId() == senderId)
+            .map(held -> new HeldBatch(connection, held.batch()))
+            .distinct()
+            .toList()
+            .forEach(heldBatches::add);
         FrameCodec.send(connection, new Frame.Identity(historyId, wallClockMs, true, clusterId));
         return;
       }

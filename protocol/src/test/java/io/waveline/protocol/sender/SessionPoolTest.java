@@ -24,7 +24,9 @@ class SessionPoolTest {
     public void onWritable(NodeSession session) {}
 
     @Override
-    public void onDisconnected(NodeSession session) {}
+    public long getSenderId() {
+      return 1;
+    }
   }
 
   @Test

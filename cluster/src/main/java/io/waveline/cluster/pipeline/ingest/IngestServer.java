@@ -50,6 +50,10 @@ public final class IngestServer implements Connection.Handler {
   private final Map<Connection, TunnelHandler> tunnels = new HashMap<>();
 
   private @Nullable Attempt attempt;
+
+  /** Whether the attempt's shards belong to an earlier process, so that no batch is accepted. */
+  private boolean hasLostShards;
+
   private @Nullable Frame pushedStatus;
   private int openRouteRequestCount;
 
@@ -83,6 +87,11 @@ public final class IngestServer implements Connection.Handler {
   /** Null while this node is loading the newest attempt. */
   public void setAttempt(@Nullable Attempt newAttempt) {
     attempt = newAttempt;
+    hasLostShards =
+        newAttempt != null
+            && newAttempt.localIndex() < 0
+            && newAttempt.assignment().listParticipants().stream()
+                .anyMatch(node -> node.id() == services.localId());
   }
 
   public void pushStatusIfChanged() {
@@ -129,7 +138,12 @@ public final class IngestServer implements Connection.Handler {
       case Frame.Tunnel request -> openTunnel(connection, request.ingestAddress());
       case Frame.Batch batch -> handleBatch(connection, batch);
       case Frame.Routes routes -> handleRoutes(connection, routes);
-      case Frame.Identify _ -> FrameCodec.send(connection, createIdentity());
+      case Frame.Identify(long senderId) -> {
+        if (senderId != 0) {
+          owner.addConnection(senderId, connection);
+        }
+        FrameCodec.send(connection, createIdentity());
+      }
       case Frame.MembersRequest _ -> FrameCodec.send(connection, createMembers());
       case Frame.ExportersRequest request ->
           sendChangedExporters(connection, request.knownVersion());
@@ -217,7 +231,7 @@ public final class IngestServer implements Connection.Handler {
     return new Frame.Status(
         attempt == null ? 0 : attempt.getNumber(),
         nextWindowMs,
-        owner.getAcceptBeforeMs(),
+        hasLostShards ? nextWindowMs : owner.getAcceptBeforeMs(),
         state.hasTopology() ? state.computeMaxRouteMarginMs() : 0,
         state.getSkippedWindows().listLatestSpans(MAX_ANNOUNCED_SPAN_COUNT));
   }

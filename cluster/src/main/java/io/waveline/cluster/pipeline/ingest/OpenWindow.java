@@ -13,6 +13,7 @@ import io.waveline.storage.segment.StoredSegment;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -109,6 +110,10 @@ final class OpenWindow {
 
   @Nullable HeldBatch findBatch(HeldBatch.Key key) {
     return batches.get(key);
+  }
+
+  Collection<HeldBatch> getBatches() {
+    return batches.values();
   }
 
   boolean isEmpty() {

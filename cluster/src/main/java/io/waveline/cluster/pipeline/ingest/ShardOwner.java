@@ -163,6 +163,14 @@ public final class ShardOwner {
     return repeated != null;
   }
 
+  /** Makes the answers to all held batches of {@code senderId} go to {@code connection} too. */
+  void addConnection(long senderId, Connection connection) {
+    listAllWindows().stream()
+        .flatMap(window -> window.getBatches().stream())
+        .filter(batch -> batch.getSenderId() == senderId)
+        .forEach(batch -> batch.addConnection(connection));
+  }
+
   /** Takes a valid batch of an owned shard and an uncommitted window, if there is room. */
   void acceptBatch(Connection connection, Frame.Batch frame, int messageCount) {
     HeldBatch batch = new HeldBatch(connection, frame, frame.messages(), messageCount);

@@ -245,6 +245,9 @@ public final class AttemptLeader {
     boolean followsCommit = state.getNextWindowStartMs() != lastNextWindowMs;
     lastNextWindowMs = state.getNextWindowStartMs();
     stepRunning &= !followsCommit;
+    if (followsCommit) {
+      exclusions.recordCommit();
+    }
     if (assignment != null && countStepFailures(assignment, liveNodes, nowMs)) {
       restartReason =
           "window %d failed, remedy %s: %s"

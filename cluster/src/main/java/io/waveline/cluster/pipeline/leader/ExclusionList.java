@@ -5,6 +5,7 @@ import io.waveline.cluster.pipeline.protocol.AttemptReport.Cause;
 import io.waveline.cluster.pipeline.protocol.AttemptReport.Suspicion;
 import io.waveline.consensus.LiveMember;
 import io.waveline.consensus.Member;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,12 +32,20 @@ final class ExclusionList {
    */
   private static final long READMISSION_DELAY_MS = 20_000;
 
+  /** As long as a silent member keeps its roles during congestion. */
+  private static final long CONFIRMATION_DELAY_MS = SilentMembers.GRACE_PERIOD_MS;
+
+  private static final long MAX_REPORT_GAP_MS = 1_000;
+
+  private record Reports(long firstMs, long lastMs) {}
+
   private record Exclusion(long endMs, long durationMs) {}
 
   private final SequencedMap<Integer, Long> endTimesMs = new LinkedHashMap<>();
   private final Map<Integer, Exclusion> lastExclusions = new HashMap<>();
   private final Map<Integer, Long> lastFailureTimesMs = new HashMap<>();
   private final Map<Node, Long> dropTimesMs = new HashMap<>();
+  private final Map<Suspicion, Reports> reportsBySuspicion = new HashMap<>();
   private Set<Node> previousNodes = Set.of();
   private boolean isCongested;
   private Set<Integer> slowIds = Set.of();
@@ -78,7 +87,10 @@ final class ExclusionList {
     evictBeyondLimit();
   }
 
-  /** During congestion, a failed connection is no evidence against a member. */
+  /**
+   * Congestion delays members at random, so a suspicion then counts only if it is repeated later
+   * with no commit in between.
+   */
   void setCongested(boolean congested) {
     isCongested = congested;
   }
@@ -104,11 +116,36 @@ final class ExclusionList {
 
   /** Acts on one member's suspicions; returns whether they call for a new attempt. */
   boolean applySuspicions(int reporterId, List<Suspicion> suspicions, long nowMs) {
-    List<Integer> failedIds = selectLiveIds(suspicions, Cause.REQUEST_FAILED);
-    if (isCongested) {
-      return suspicions.stream()
-          .anyMatch(suspicion -> suspicion.cause() != Cause.UNREACHABLE_FOR_SENDER);
+    if (!isCongested) {
+      return excludeSuspects(reporterId, suspicions, nowMs);
     }
+    List<Suspicion> persistent = new ArrayList<>();
+    for (Suspicion suspicion : suspicions) {
+      Reports previous = reportsBySuspicion.get(suspicion);
+      // A sender repeats its report for as long as it holds, and a peer once in each attempt.
+      long firstMs =
+          previous == null
+                  || (suspicion.cause() == Cause.UNREACHABLE_FOR_SENDER
+                      && nowMs - previous.lastMs() > MAX_REPORT_GAP_MS)
+              ? nowMs
+              : previous.firstMs();
+      reportsBySuspicion.put(suspicion, new Reports(firstMs, nowMs));
+      if (nowMs - firstMs >= CONFIRMATION_DELAY_MS) {
+        persistent.add(suspicion);
+      }
+    }
+    return excludeSuspects(reporterId, persistent, nowMs)
+        || suspicions.stream()
+            .anyMatch(suspicion -> suspicion.cause() != Cause.UNREACHABLE_FOR_SENDER);
+  }
+
+  /** A commit shows that no suspect blocks the windows. */
+  void recordCommit() {
+    reportsBySuspicion.clear();
+  }
+
+  private boolean excludeSuspects(int reporterId, List<Suspicion> suspicions, long nowMs) {
+    List<Integer> failedIds = selectLiveIds(suspicions, Cause.REQUEST_FAILED);
     // One member that fails to reach several others is the likelier cause.
     for (int memberId : failedIds.size() > 1 ? List.of(reporterId) : failedIds) {
       Long lastFailureMs = lastFailureTimesMs.put(memberId, nowMs);

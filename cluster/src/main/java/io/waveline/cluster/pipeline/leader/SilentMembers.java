@@ -19,7 +19,7 @@ import java.util.TreeMap;
  */
 final class SilentMembers {
   /** Two more retransmissions than the leader's liveness view waits for. */
-  private static final long GRACE_PERIOD_MS = 12_000;
+  static final long GRACE_PERIOD_MS = 12_000;
 
   /** Outlasts the time from a witness's first report to the timeout of the liveness view. */
   private static final long REPORT_LIFETIME_MS = 4_000;
