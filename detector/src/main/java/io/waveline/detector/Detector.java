@@ -244,7 +244,7 @@ public final class Detector {
         exports.usesLaterLoad(),
         exports.isLonePacketStalled(),
         state.traffic().getSketchShift(),
-        state.traffic().selectTraceSample(topology),
+        state.traffic().selectTraceSample(topology, state.baselines()),
         state.watchlist().switches.getQuery(),
         hashes.createQuery(state.traffic().getRecordCount()));
   }
