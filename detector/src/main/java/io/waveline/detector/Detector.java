@@ -244,7 +244,7 @@ public final class Detector {
         exports.usesLaterLoad(),
         exports.isLonePacketStalled(),
         state.traffic().getSketchShift(),
-        state.traffic().selectTraceSample(topology, state.baselines()),
+        state.traffic().selectTraceSample(topology),
         state.watchlist().switches.getQuery(),
         hashes.createQuery(state.traffic().getRecordCount()));
   }

@@ -160,9 +160,9 @@ class TraceSampleTest {
 
   @Test
   void thinsOnlyLargeWindowsAndSparesLargeRecords() {
-    assertThat(TraceSample.select(topology, 2_000_000, 1e5, 0).stride()).isEqualTo(1);
-    TraceSample sample = TraceSample.select(topology, 1_000_000_000, 1e5, 0);
-    assertThat(TraceSample.select(topology, 20_000_000, 1e5, 0).mildStride()).isEqualTo(1);
+    assertThat(TraceSample.select(topology, 2_000_000, 1e5).stride()).isEqualTo(1);
+    TraceSample sample = TraceSample.select(topology, 1_000_000_000, 1e5);
+    assertThat(TraceSample.select(topology, 20_000_000, 1e5).mildStride()).isEqualTo(1);
     assertThat(sample.mildStride()).isEqualTo(4);
     assertThat(sample.computeWeight(0)).isEqualTo(16);
     assertThat(sample.computeWeight(1e5f)).isEqualTo(16);

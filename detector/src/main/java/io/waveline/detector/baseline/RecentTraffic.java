@@ -1,8 +1,5 @@
 package io.waveline.detector.baseline;
 
-import io.waveline.detector.scoring.Severity;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.coverage.WindowCoverage;
@@ -18,11 +15,6 @@ public final class RecentTraffic {
   private static final int SAMPLE_RECORD_COUNT = 1 << 17;
   private static final int SPARSE_RECORDS_PER_HOST = 16;
   private static final int SMALL_WINDOW_RECORD_COUNT = 1 << 12;
-
-  /** This share of the used directions of core links has fewer records than a quiet one. */
-  private static final double QUIET_LINK_QUANTILE = 0.05;
-
-  private static final int LINK_SAMPLE_SIZE = 2048;
 
   private long recordCount;
   private float meanLoadBytes;
@@ -51,41 +43,8 @@ public final class RecentTraffic {
     return Long.SIZE - Long.numberOfLeadingZeros(recordCount >> SKETCH_SIZE_BITS);
   }
 
-  public TraceSample selectTraceSample(Topology topology, LinkBaselines baselines) {
-    int firstCoreLink = 2 * topology.getHostLinkCount();
-    float[] coreExposures =
-        sampleExposures(baselines, firstCoreLink, topology.getDirectedLinkCount());
-    float[] hostExposures = sampleExposures(baselines, 0, firstCoreLink);
-    double usualRecordCount = 0;
-    for (float exposure : hostExposures) {
-      usualRecordCount += (double) exposure * topology.getHostLinkCount() / hostExposures.length;
-    }
-    return TraceSample.select(
-        topology,
-        recordCount,
-        meanLoadBytes,
-        usualRecordCount == 0 ? 0 : findQuietExposure(coreExposures) / usualRecordCount);
-  }
-
-  /** Returns the usual records of directed links from {@code start} up to {@code end}. */
-  private static float[] sampleExposures(LinkBaselines baselines, int start, int end) {
-    float[] exposures = new float[Math.min(LINK_SAMPLE_SIZE, end - start)];
-    for (int index = 0; index < exposures.length; index++) {
-      int directedLink = start + Math.floorMod(HashCommon.murmurHash3(index), end - start);
-      exposures[index] = baselines.getMeanExposure(directedLink, Severity.STALLED);
-    }
-    return exposures;
-  }
-
-  private static float findQuietExposure(float[] exposures) {
-    Arrays.sort(exposures);
-    int start = 0;
-    while (start < exposures.length && exposures[start] == 0) {
-      start++;
-    }
-    return start == exposures.length
-        ? 0
-        : exposures[start + (int) (QUIET_LINK_QUANTILE * (exposures.length - start))];
+  public TraceSample selectTraceSample(Topology topology) {
+    return TraceSample.select(topology, recordCount, meanLoadBytes);
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.waveline.detector.rounds;
 
-import io.waveline.fabric.EcmpHash;
-import java.util.stream.IntStream;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
@@ -14,7 +12,7 @@ import io.waveline.fabric.Topology;
  * already gives it.
  *
  * @param stride the highest weight; 1 traces every record
- * @param mildStride the highest weight of a mild outlier. Those
+ * @param mildStride the highest weight of a mild outlier, which is above 1 only in a surge. Those
  *     with a flow hash below the hash range over this are all traced, for the evidence round
  * @param thresholdBytes no weight above 1 raises a record's load beyond this
  */
@@ -35,49 +33,23 @@ public record TraceSample(int stride, int mildStride, float thresholdBytes) {
   /** The sample leaves a core link this many records on average. */
   private static final int MIN_RECORDS_PER_CORE_LINK = 32;
 
-  /**
-   * A thinner sample must leave the quiet directions of core links this many records of data. Their
-   * mild outliers are thinned by one step for each {@link #QUIET_STRIDE_PER_MILD_STRIDE}.
-   */
-  private static final int MIN_RECORDS_PER_QUIET_LINK = 8;
-
-  private static final int QUIET_STRIDE_PER_MILD_STRIDE = 4;
-
   /** Tracing this many records takes a fraction of a CPU-second, so they are never thinned. */
   private static final int MIN_RECORD_COUNT = 1 << 20;
 
   /** The threshold in multiples of the mean weighted load of a record with the full stride. */
   private static final double THRESHOLD_FACTOR = 4;
 
-  /**
-   * @param quietLinkShare the share of all records that a quiet direction of a core link carries, or
-   *     0 if it is unknown
-   */
-  public static TraceSample select(
-      Topology topology, long recordCount, double meanLoadBytes, double quietLinkShare) {
+  public static TraceSample select(Topology topology, long recordCount, double meanLoadBytes) {
     long coreLinkCount = (long) topology.getLinkCount() - topology.getHostLinkCount();
-    long meanStride =
+    long allowedStride =
         recordCount / Math.max(MIN_RECORD_COUNT, MIN_RECORDS_PER_CORE_LINK * coreLinkCount);
-    long quietStride =
-        hasOnlyStatedHashes(topology)
-            ? Math.min(
-                recordCount / MIN_RECORD_COUNT,
-                (long) (recordCount * quietLinkShare / MIN_RECORDS_PER_QUIET_LINK))
-            : 0;
-    int stride = Math.clamp(Math.max(meanStride, quietStride), 1, MAX_STRIDE);
-    long allowedMildStride =
-        Math.max(meanStride / STRIDE_PER_MILD_STRIDE, quietStride / QUIET_STRIDE_PER_MILD_STRIDE);
+    int stride = Math.clamp(allowedStride, 1, MAX_STRIDE);
     // The comparison of a bundle's cables needs all of their outliers.
     int mildStride =
-        topology.hasCableChoices() ? 1 : Math.clamp(allowedMildStride, 1, MAX_MILD_STRIDE);
+        topology.hasCableChoices()
+            ? 1
+            : Math.clamp(allowedStride / STRIDE_PER_MILD_STRIDE, 1, MAX_MILD_STRIDE);
     return new TraceSample(stride, mildStride, (float) (THRESHOLD_FACTOR * stride * meanLoadBytes));
-  }
-
-  /** A record behind any other hash is weaker evidence, because it has several possible links. */
-  private static boolean hasOnlyStatedHashes(Topology topology) {
-    return !topology.hasCableChoices()
-        && IntStream.range(0, topology.getSwitchCount())
-            .noneMatch(device -> topology.getDevice(device).ecmpHash() == EcmpHash.OPAQUE);
   }
 
   /** One in this many records is retained with its paths whether it is slow or not. */
