@@ -65,9 +65,13 @@ launch_waveline() {
       # More collector threads would mostly spin, and what survives once lives for a window: see journal/decisions/efficiency.md.
       analyze | doctor | decode)
         options+=(-XX:+UseSerialGC -XX:MaxTenuringThreshold=1 -XX:SurvivorRatio=30 -XX:MaxHeapFreeRatio=100)
-        # The nursery is left large, so that most garbage is collected between windows.
-        options+=(-XX:InitialRAMPercentage=5 -XX:MetaspaceSize=128m)
-        if [[ $1 == decode ]]; then options+=(-XX:MaxNewSize=32m); fi
+        # The nursery grows with the live data, so that it holds the garbage of a window.
+        options+=(-XX:InitialRAMPercentage=0.4 -XX:MinHeapFreeRatio=80 -XX:MetaspaceSize=128m)
+        if [[ $1 == decode ]]; then
+          options+=(-XX:MaxNewSize=32m)
+        else
+          options+=("@${options_file%/*}/analyze.options")
+        fi
         ;;
       *) options+=(-XX:+UseParallelGC -XX:GCTimeRatio=12 -XX:InitialRAMPercentage=0.5) ;;
     esac
