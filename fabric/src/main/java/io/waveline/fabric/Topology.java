@@ -519,9 +519,12 @@ public final class Topology {
     if (start == end) {
       return NONE;
     }
-    // Most switches number their ports consecutively, which makes the search unnecessary.
+    // Most switches number their first and their last ports consecutively, which avoids the search.
     int key = ifindex ^ Integer.MIN_VALUE;
     int port = start + key - portIfindexes[start];
+    if (port < start || port >= end || portIfindexes[port] != key) {
+      port = end - 1 + key - portIfindexes[end - 1];
+    }
     if (port < start || port >= end || portIfindexes[port] != key) {
       port = Arrays.binarySearch(portIfindexes, start, end, key);
     }

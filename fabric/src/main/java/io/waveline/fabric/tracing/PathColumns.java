@@ -1,6 +1,5 @@
 package io.waveline.fabric.tracing;
 
-import io.waveline.fabric.forwarding.FlatTables;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -61,19 +60,17 @@ public final class PathColumns {
     abandonedFlows.clear();
   }
 
-  /** Sets hop {@code hopIndex} of the first {@code count} of {@code flows} from their members. */
-  void addHops(int[] flows, long[] members, int count, int hopIndex) {
+  /** Sets hop {@code hopIndex} of the first {@code count} of {@code flows}. */
+  void addHops(int[] flows, int[] flowHops, int count, int hopIndex) {
     // The last row is for the destinations' host links.
     hops = IntArrays.grow(hops, (hopIndex + 2) * ROW_LENGTH);
     stepFlows = IntArrays.grow(stepFlows, stepCount + count);
     stepHops = IntArrays.grow(stepHops, stepCount + count);
     System.arraycopy(flows, 0, stepFlows, stepCount, count);
-    int firstStep = stepCount;
+    System.arraycopy(flowHops, 0, stepHops, stepCount, count);
     for (int position = 0; position < count; position++) {
       int flow = flows[position];
-      int hop = FlatTables.getHop(members[position]);
-      stepHops[firstStep + position] = hop;
-      setHop(flow, hopIndex, hop);
+      setHop(flow, hopIndex, flowHops[position]);
       setHopCount(flow, hopIndex + 1);
     }
     stepCount += count;

@@ -65,6 +65,11 @@ final class PathWalker {
   // Indexed by position among the flows that have not arrived. A node is a switch or a frontier.
   private final int[] activeFlows = new int[CAPACITY];
   private final int[] nodes = new int[CAPACITY];
+  private final int[] activeClasses = new int[CAPACITY];
+  private final int[] activeDestinations = new int[CAPACITY];
+  private final int[] activePins = new int[CAPACITY];
+  private final int[] remainingPositions = new int[CAPACITY];
+  private final int[] selectedHops = new int[CAPACITY];
   private final int[] entries = new int[CAPACITY];
   private final int[] exceptions = new int[CAPACITY];
   private final int[] memberIndexes = new int[CAPACITY];
@@ -98,6 +103,7 @@ final class PathWalker {
     readPinnedSwitches(batch, isAck);
     markEarlyFlows(batch);
     int activeCount = startPaths(batch, paths, isAck);
+    readActiveFlows(activeCount);
     for (int hopIndex = 1; activeCount > 0 && hopIndex < END_HOP_INDEX; hopIndex++) {
       FlatTables flatTables = frontiers == null ? trustedTables : frontiers.getFlatTables();
       readHeaders(flatTables.headers(), activeCount);
@@ -105,7 +111,7 @@ final class PathWalker {
       keys.computeHashes(batch.size(), seeds, crc32Masks, hashes);
       readMembers(flatTables.members(), activeCount);
       markExceptions(activeCount);
-      if (!isAck || hasEarlyFlow) {
+      if (hasEarlyFlow || (!isAck && isAnyFlowAt(activePins, activeCount))) {
         markFlowExceptions(batch, activeCount);
       }
       if (hasException(activeCount)) {
@@ -114,8 +120,11 @@ final class PathWalker {
       if (hasCableChoices) {
         selectCables(batch, isAck, activeCount);
       }
-      paths.addHops(activeFlows, selectedMembers, activeCount, hopIndex);
-      activeCount = removeArrivedFlows(activeCount);
+      splitMembers(activeCount);
+      paths.addHops(activeFlows, selectedHops, activeCount, hopIndex);
+      if (isAnyFlowAt(activeDestinations, activeCount)) {
+        activeCount = removeArrivedFlows(activeCount);
+      }
     }
     for (int position = 0; position < activeCount; position++) {
       paths.abandonPath(activeFlows[position], TraceStatus.UNTRACEABLE);
@@ -290,7 +299,12 @@ final class PathWalker {
 
   private void readHeaders(int[] headers, int activeCount) {
     for (int position = 0; position < activeCount; position++) {
-      memberIndexes[position] = headers[HEADER_LENGTH * nodes[position] + FlatTables.MEMBER_OFFSET];
+      int header = HEADER_LENGTH * nodes[position];
+      memberIndexes[position] = headers[header + FlatTables.MEMBER_OFFSET];
+      entries[position] = headers[header + FlatTables.ROW_OFFSET];
+    }
+    for (int position = 0; position < activeCount; position++) {
+      seeds[activeFlows[position]] = headers[HEADER_LENGTH * nodes[position] + FlatTables.SEED];
     }
     if (view.getForwarding().hasCrc32Switch()) {
       for (int position = 0; position < activeCount; position++) {
@@ -300,22 +314,17 @@ final class PathWalker {
     }
   }
 
-  /** The headers were just read, and switches share rows and pages, so all are in the cache. */
+  /** So far the entries are the offsets of the switches' rows. */
   private void readEntries(FlatTables flatTables, int activeCount) {
-    int[] headers = flatTables.headers();
     int[] rows = flatTables.rows();
     int[] pages = flatTables.pages();
     for (int position = 0; position < activeCount; position++) {
-      int flow = activeFlows[position];
-      int header = HEADER_LENGTH * nodes[position];
-      int destinationClass = destinationClasses[flow];
-      int seed = headers[header + FlatTables.SEED];
-      int page =
-          rows[
-              headers[header + FlatTables.ROW_OFFSET]
-                  + (destinationClass >> FlatTables.PAGE_SHIFT)];
-      entries[position] = pages[page + (destinationClass & (FlatTables.PAGE_LENGTH - 1))];
-      seeds[flow] = seed;
+      entries[position] =
+          rows[entries[position] + (activeClasses[position] >> FlatTables.PAGE_SHIFT)];
+    }
+    for (int position = 0; position < activeCount; position++) {
+      entries[position] =
+          pages[entries[position] + (activeClasses[position] & (FlatTables.PAGE_LENGTH - 1))];
     }
   }
 
@@ -381,17 +390,45 @@ final class PathWalker {
     }
   }
 
+  private void splitMembers(int activeCount) {
+    for (int position = 0; position < activeCount; position++) {
+      selectedHops[position] = FlatTables.getHop(selectedMembers[position]);
+      nodes[position] = FlatTables.getNextNode(selectedMembers[position]);
+    }
+  }
+
+  /** Returns whether the node at any position is the one in {@code switches}. */
+  private boolean isAnyFlowAt(int[] switches, int activeCount) {
+    int bits = 0;
+    for (int position = 0; position < activeCount; position++) {
+      bits |= (nodes[position] ^ switches[position]) - 1;
+    }
+    return bits < 0;
+  }
+
   private int removeArrivedFlows(int activeCount) {
     int remainingCount = 0;
     for (int position = 0; position < activeCount; position++) {
-      int flow = activeFlows[position];
-      int node = FlatTables.getNextNode(selectedMembers[position]);
-      int isUnderway = countIfDifferent(node, destinationSwitches[flow]);
-      nodes[remainingCount] = node;
-      activeFlows[remainingCount] = flow;
+      int isUnderway = countIfDifferent(nodes[position], activeDestinations[position]);
+      remainingPositions[remainingCount] = position;
       remainingCount += isUnderway;
     }
+    gatherValues(nodes, remainingPositions, remainingCount, nodes);
+    gatherValues(activeFlows, remainingPositions, remainingCount, activeFlows);
+    readActiveFlows(remainingCount);
     return remainingCount;
+  }
+
+  private void readActiveFlows(int activeCount) {
+    gatherValues(destinationClasses, activeFlows, activeCount, activeClasses);
+    gatherValues(destinationSwitches, activeFlows, activeCount, activeDestinations);
+    gatherValues(pinnedSwitches, activeFlows, activeCount, activePins);
+  }
+
+  private static void gatherValues(int[] source, int[] indexes, int count, int[] target) {
+    for (int position = 0; position < count; position++) {
+      target[position] = source[indexes[position]];
+    }
   }
 
   private boolean isMemberValid(int position, long fromMs) {
