@@ -74,3 +74,11 @@ a 5.3 s step. Next would be to deduplicate and decode while the window fills, an
   stays "retry". That is within the protocol, but it is not confirmed.
 - **21 of 24 fault-free runs were stopped unfinished**, because an output file that exists from the start was taken as the
   sign of the end. They were repeated with other seeds.
+
+## The surge over UDP, with copies within a site
+
+**Question.** Do 32 analyzers of 2 cores in three sites take 40M records/s of UDP without losing a datagram, at what delay and traffic between sites, and do 17 of them catch up during the surge?
+
+One machine of 32 cores cannot answer it: at d725d74 the analyzers alone used 19 cores, the relays 14 and the generators 48. Nine local processes
+(`measure-local-surge`) check the scripts and the failover, but have no distance between sites, so shards do not follow their senders. The smallest cluster is
+the 32 analyzers and 12 machines of 8 cores for relays and generators, for one run without a failure and one with it.
