@@ -178,6 +178,11 @@ suites:
       fabric: {cabling: {host_bundle: 2, rack_bundle: {choice: [2, 4]}, core_bundle: {choice: [2, 4]}, reports_members: false}, planes: {choice: [2, 4]}, spines_per_plane: {choice: [1, 2, 4]}}
       export: {interfaces: true, port_counters: {choice: [false, true]}}
       events: cable_faults
+    # Rack switches export the inner flows, and the others the outer ones.
+    vxlan:
+      fabric: {vxlan: true, planes: {choice: [2, 4]}, spines_per_plane: {choice: [2, 3, 4]}, cabling: {rack_switches: {choice: [1, 1, 2]}, core_bundle: {choice: [1, 1, 2]}}}
+      export: {every_hop: true, interfaces: true, records_per_host_second: {log_uniform: [12, 40]}}
+      events: mixed_faults
     member-shutdowns:
       duration_s: 420
       fabric: {cabling: {host_bundle: 2, rack_bundle: {choice: [2, 4]}, core_bundle: {choice: [2, 4]}}, planes: 2, spines_per_plane: 2, host_gbps: 10}

@@ -5,9 +5,11 @@ import io.waveline.flow.Datagram;
 import io.waveline.flow.DatagramSource;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowRecord;
+import io.waveline.flow.SampleDetails;
 import io.waveline.flow.encoding.ExportFormat;
 import io.waveline.simulator.network.ClosNetwork;
 import io.waveline.simulator.network.Route;
+import io.waveline.simulator.network.Switch;
 import io.waveline.simulator.scenario.ExportSpec;
 import io.waveline.simulator.scenario.ExportVariant;
 import io.waveline.simulator.scenario.SeededRandom;
@@ -34,6 +36,9 @@ final class SimulatedSource implements DatagramSource {
   private static final long LEAD_US = 6 * SECOND_US;
 
   private static final int ETHERNET_OVERHEAD_BYTES = 18;
+
+  /** The outer IPv4, UDP and VXLAN headers, and the inner Ethernet header. */
+  private static final int VXLAN_OVERHEAD_BYTES = 50;
 
   private final Simulation simulation;
   private final ClosNetwork network;
@@ -75,7 +80,7 @@ final class SimulatedSource implements DatagramSource {
         spec.protocol() == ExportProtocol.SFLOW5
             ? 1000 * simulation.getEndMs() - 1
             : Long.MAX_VALUE;
-    ExportFormat format = createFormat(spec, simulation.getTraffic().getSampling().interval());
+    ExportFormat format = createFormat(spec, simulation.getStatedInterval());
 
     record.samplingInterval = format.samplingInterval();
     record.timeResolutionUs = format.timeResolutionUs();
@@ -213,7 +218,10 @@ final class SimulatedSource implements DatagramSource {
 
   private void exportRecord(Flow flow, Slice slice, int ingressLink, int egressLink) {
     Exporter exporter = findActiveExporter(network.getSourceSwitch(ingressLink ^ 1));
-    if (exporter == null) {
+    if (exporter == null
+        || (simulation.hasDisjointSamples()
+            && network.getSwitch(network.getSourceSwitch(egressLink)).isRackSwitch()
+                == (SeededRandom.deriveFraction(flow.id, Route.VXLAN_PORT) < 0.5))) {
       return;
     }
     if (spec.interfaces()) {
@@ -227,10 +235,28 @@ final class SimulatedSource implements DatagramSource {
     record.packets = slice.packets;
     record.startUs = slice.startUs + exporter.clockOffsetUs;
     record.endUs = slice.endUs + exporter.clockOffsetUs;
+    if (network.spec.vxlan()) {
+      setTunnelFields(network.getSwitch(network.getSourceSwitch(egressLink)), slice);
+    }
     boolean isDelivered = exporter.addRecord(record, flow.connectionStartUs, false, nowUs);
     observer.observeRecord(flow, slice, record, nowUs + exporter.clockOffsetUs, isDelivered);
     if (exporter.export.metersBothDirections()) {
       exporter.addRecord(record, flow.connectionStartUs, true, nowUs);
+    }
+  }
+
+  /** Gives the record the inner header at a rack switch, and the outer one at any other. */
+  private void setTunnelFields(Switch device, Slice slice) {
+    FlowKey key = route.createKey(network, device);
+    record.setAddresses(key.source(), key.destination());
+    record.protocol = key.protocol();
+    record.sourcePort = key.sourcePort();
+    record.destinationPort = key.destinationPort();
+    record.sampleDetails = slice.sampleDetails;
+    if (!device.isRackSwitch()) {
+      record.octets += VXLAN_OVERHEAD_BYTES * record.packets;
+      record.tcpFlags = slice.sampleDetails == 0 ? 0 : record.tcpFlags;
+      record.sampleDetails |= slice.sampleDetails == 0 ? 0 : SampleDetails.TUNNELLED;
     }
   }
 

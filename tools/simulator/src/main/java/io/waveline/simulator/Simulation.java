@@ -166,6 +166,21 @@ public final class Simulation {
         || timeline.disturbances.hasWorkloads();
   }
 
+  /**
+   * Returns whether rack switches export half of the generated flows, and the others the rest,
+   * since they sample different headers.
+   */
+  boolean hasDisjointSamples() {
+    return network.spec.vxlan()
+        && scenario.export().everyHop()
+        && !traffic.getSampling().isPerPacket();
+  }
+
+  /** Returns the sampling interval of each exporter. */
+  int getStatedInterval() {
+    return traffic.getSampling().interval() * (hasDisjointSamples() ? 2 : 1);
+  }
+
   boolean isExporter(int switchIndex) {
     return network.getSwitch(switchIndex).isRackSwitch() || scenario.export().everyHop();
   }
@@ -179,17 +194,21 @@ public final class Simulation {
   private Device createDevice(Switch device) {
 
     boolean exports = isExporter(device.index);
-    return new Device(
-        device.name,
-        device.role,
-        getRegionName(device.racks.first()),
-        network.getSwitchAddress(device.index),
-        network.isOpaque(device) ? EcmpHash.OPAQUE : scenario.fabric().ecmpHash(),
-        timeline.wrongSeedSwitches.get(device.index)
-            ? Integer.reverse(~device.hashSeed)
-            : device.hashSeed,
-        exports ? scenario.export().samplingMode() : SamplingMode.NONE,
-        exports ? traffic.getSampling().interval() : 0);
+    Device stated =
+        new Device(
+            device.name,
+            device.role,
+            getRegionName(device.racks.first()),
+            network.getSwitchAddress(device.index),
+            network.isOpaque(device) ? EcmpHash.OPAQUE : scenario.fabric().ecmpHash(),
+            timeline.wrongSeedSwitches.get(device.index)
+                ? Integer.reverse(~device.hashSeed)
+                : device.hashSeed,
+            exports ? scenario.export().samplingMode() : SamplingMode.NONE,
+            exports ? getStatedInterval() : 0);
+    return (network.spec.vxlan() && device.isRackSwitch())
+        ? stated.withVtepAddress(network.getVtepAddress(device.racks.first()))
+        : stated;
   }
 
   private static String getHostName(int host) {

@@ -96,7 +96,10 @@ final class CableChoice {
     VendorHash hash = source == ClosNetwork.HOST ? null : network.getSwitch(source).bundleHash;
     return hash == null || cableCount == 1
         ? (int) (draw * cableCount)
-        : hash.selectMember(route.createKey(network), route.getIngressIfindex(network), cableCount);
+        : hash.selectMember(
+            route.createKey(network, network.getSwitch(source)),
+            route.getIngressIfindex(network),
+            cableCount);
   }
 
   private static boolean isUp(int cable, List<RouteChange.MemberState> states, long timeUs) {

@@ -34,6 +34,7 @@ public final class ClosNetwork {
   private static final int IPV4_HOST_BASE = 10 << 24;
   private static final int IPV4_SWITCH_BASE = (172 << 24) | (16 << 16);
   private static final int LOOPBACK_SWITCH_BASE = (127 << 24) | (16 << 16);
+  private static final int VTEP_BASE = 100 << 24;
   private static final long IPV6_HOST_BASE = 0xfd00L << 48;
   private static final long IPV6_SWITCH_BASE = 0xfd01L << 48;
   private static final long IPV6_POD_BASE = 0xfd02L << 48;
@@ -92,7 +93,8 @@ public final class ClosNetwork {
 
   /** Returns whether the inventory calls the hash of {@code device} opaque. */
   public boolean isOpaque(Switch device) {
-    return SeededRandom.deriveFraction(opaqueSeed, device.index) < spec.opaqueFraction();
+    return (spec.vxlan() && !device.isRackSwitch())
+        || SeededRandom.deriveFraction(opaqueSeed, device.index) < spec.opaqueFraction();
   }
 
   private void assignVendorHashes(long seed) {
@@ -420,6 +422,11 @@ public final class ClosNetwork {
         : IpAddress.ofIpv4((198 << 24) | (18 << 16) | (int) (key & 0x1ffff));
   }
 
+  /** Returns the address of the tunnel endpoint that the switches of {@code rack} share. */
+  public IpAddress getVtepAddress(int rack) {
+    return IpAddress.ofIpv4(VTEP_BASE | rackAddresses[rack]);
+  }
+
   public IpAddress getSwitchAddress(int index) {
     if (spec.loopbackExporters()) {
       return IpAddress.ofIpv4(LOOPBACK_SWITCH_BASE + index + 1);
@@ -433,8 +440,11 @@ public final class ClosNetwork {
   Stream<Prefix> listPrefixes(RackRange racks) {
     int size = racks.size();
     int bitCount = size == 1 ? hostBits : size == spec.racksPerPod() ? podShift : regionShift;
-    return listHostPrefixes(racks.first() * hostsPerRack).stream()
-        .map(Prefix::address)
+    Stream<IpAddress> addresses =
+        spec.vxlan()
+            ? Stream.of(getVtepAddress(racks.first()))
+            : listHostPrefixes(racks.first() * hostsPerRack).stream().map(Prefix::address);
+    return addresses
         .map(
             address ->
                 Prefix.containing(

@@ -111,11 +111,11 @@ public final class Forwarding {
   private int selectMember(Switch device, Route route, int memberCount) {
     if (device.vendorHash != null) {
       return device.vendorHash.selectMember(
-          route.createKey(network), route.getIngressIfindex(network), memberCount);
+          route.createKey(network, device), route.getIngressIfindex(network), memberCount);
     }
     // The key is created where it is hashed, so that the compiler can avoid allocating it.
     return Ecmp.selectMember(
-        Ecmp.computeHash(device.hashFunction, device.hashSeed, route.createKey(network)),
+        Ecmp.computeHash(device.hashFunction, device.hashSeed, route.createKey(network, device)),
         memberCount);
   }
 

@@ -2,6 +2,7 @@ package io.waveline.simulator.network;
 
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.simulator.scenario.SeededRandom;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ public final class Route {
   public static final int TCP = 6;
 
   public static final int UDP = 17;
+  public static final int VXLAN_PORT = 4789;
   public static final int MAX_LINK_COUNT = 9;
 
   public int source;
@@ -48,6 +50,24 @@ public final class Route {
         sourcePort,
         destinationPort,
         protocol);
+  }
+
+  /** Returns the key that {@code device} hashes and exports: the outer one between two VTEPs. */
+  public FlowKey createKey(ClosNetwork network, Switch device) {
+    if (!network.spec.vxlan() || device.isRackSwitch()) {
+      return createKey(network);
+    }
+    return new FlowKey(
+        network.getVtepAddress(network.getRack(source)),
+        network.getVtepAddress(network.getRack(destination)),
+        deriveTunnelPort((long) source << 32 | destination, sourcePort << 16 | destinationPort),
+        VXLAN_PORT,
+        UDP);
+  }
+
+  /** RFC 7348, section 5: the source port is a hash of the inner header, in the dynamic range. */
+  public static int deriveTunnelPort(long seed, int innerPorts) {
+    return 0xc000 | (int) (SeededRandom.deriveSeed(seed, innerPorts) & 0x3fff);
   }
 
   /** With pod prefixes, half of the TCP connections within the fabric are between pods. */

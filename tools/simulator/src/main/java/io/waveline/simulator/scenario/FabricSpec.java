@@ -17,6 +17,7 @@ public record FabricSpec(
     int parallelCables,
     CablingSpec cabling,
     boolean podPrefixes,
+    boolean vxlan,
     boolean borderSwitches,
     boolean ipv6,
     boolean loopbackExporters,

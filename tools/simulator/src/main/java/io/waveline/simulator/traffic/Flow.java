@@ -2,7 +2,6 @@ package io.waveline.simulator.traffic;
 
 import io.waveline.common.IpAddress;
 import io.waveline.simulator.network.Route;
-import io.waveline.simulator.scenario.SeededRandom;
 import io.waveline.simulator.scenario.TrafficSpec.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * created, so it can be run again without a fault to see what the fault did to it. Reused.
  */
 public final class Flow {
-  private static final int VXLAN_PORT = 4789;
 
   /** How the server answers the client's first packet. */
   public enum Reply {
@@ -119,9 +117,8 @@ public final class Flow {
     int fromPort = isData ? sourcePort : destinationPort;
     int toPort = isData ? destinationPort : sourcePort;
     if (transport == Transport.VXLAN) {
-      // RFC 7348, section 5: the source port is a hash of the inner header, in the dynamic range.
-      fromPort = 0xc000 | (int) (SeededRandom.deriveSeed(id, fromPort) & 0x3fff);
-      toPort = VXLAN_PORT;
+      fromPort = Route.deriveTunnelPort(id, fromPort);
+      toPort = Route.VXLAN_PORT;
     }
     return route.setEndpoints(
         isData ? source : destination, isData ? destination : source, fromPort, toPort);

@@ -18,6 +18,7 @@ scenario:
       standby_fraction: 0
       reports_members: true
     pod_prefixes: false
+    vxlan: false
     border_switches: false
     ipv6: false
     loopback_exporters: false
