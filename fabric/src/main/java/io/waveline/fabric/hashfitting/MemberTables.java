@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Completes and corrects the member tables of models. */
 public final class MemberTables {
   /** A slot gets a member from this many labels, since one may be wrong. */
-  static final int MIN_SUPPORT = 2;
+  private static final int MIN_SUPPORT = 2;
 
   /** A member of a bucket table may have up to this multiple of its share of the buckets. */
   private static final double MAX_BUCKET_IMBALANCE = 1.5;
@@ -25,7 +25,7 @@ public final class MemberTables {
 
   /**
    * Returns {@code model} with the unknown slots on which {@code misses} agree. A bucket that they
-   * agree to contradict becomes unknown, since the switch may have reassigned it.
+   * agree to contradict gets their member, since the switch may have reassigned it.
    *
    * @param misses labels that the model does not predict. Those of changed slots are removed.
    */
@@ -42,15 +42,13 @@ public final class MemberTables {
         (slot, reportedRanks) -> {
           int median = reportedRanks.stream().sorted().toList().get(reportedRanks.size() / 2);
           int support = Collections.frequency(reportedRanks, median);
-          if (slot == SlotSelector.NO_SLOT
-              || support < MIN_SUPPORT
-              || 4 * support < 3 * reportedRanks.size()) {
+          if (slot == SlotSelector.NO_SLOT || 4 * support < 3 * reportedRanks.size()) {
             return;
           }
-          if (ranks[slot] == GroupModel.UNKNOWN) {
+          if (ranks[slot] == GroupModel.UNKNOWN
+              ? support >= getMinSupport(ranks.length, model.memberCount())
+              : model.hasBucketTable() && support >= MIN_SUPPORT) {
             ranks[slot] = median;
-          } else if (model.hasBucketTable()) {
-            ranks[slot] = GroupModel.UNKNOWN;
           }
         });
     GroupModel updated = new GroupModel(model.selector(), model.memberCount(), ranks);
@@ -63,6 +61,14 @@ public final class MemberTables {
           return slot != SlotSelector.NO_SLOT && ranks[slot] != model.ranks()[slot];
         });
     return updated;
+  }
+
+  /**
+   * Returns the labels that fill an unknown slot. A wrong label in a bucket table misroutes few
+   * flows until it is corrected.
+   */
+  static int getMinSupport(int slotCount, int memberCount) {
+    return slotCount > memberCount ? 1 : MIN_SUPPORT;
   }
 
   /** Returns whether no member has more slots than its weight allows. */

@@ -133,7 +133,9 @@ final class TableFitter {
     if (gainBits < MIN_GAIN_BITS || missCount > MAX_MISS_SHARE * (hitCount + missCount)) {
       return null;
     }
-    int[] ranks = createTable(supports, MemberTables.MIN_SUPPORT);
+    int[] ranks =
+        createTable(
+            supports, MemberTables.getMinSupport(supports.length, samples.getMemberCount()));
     if (selector.reduction() != Reduction.BUCKETS) {
       int[] completed = MemberTables.completeTable(createTable(supports, 1), samples.weights);
       ranks = completed == null ? ranks : completed;
