@@ -5,6 +5,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.IpAddress;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.HashQuery;
+import io.waveline.detector.topology.TunnelFabric;
 import io.waveline.fabric.Bundles;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Topology;
@@ -41,6 +42,7 @@ public final class LabelScan {
   private final Topology topology;
   private final AnalysisSettings settings;
   private final HashQuery query;
+  private final TunnelFabric tunnels;
   private final long salt;
   private final BitSet opaqueSwitches = new BitSet();
   private final Long2ObjectOpenHashMap<Stratum> strata = new Long2ObjectOpenHashMap<>();
@@ -60,6 +62,7 @@ public final class LabelScan {
   public LabelScan(WindowContext context, HashQuery query) {
     this.query = query;
     topology = context.topology();
+    tunnels = TunnelFabric.of(topology);
     settings = context.settings();
     routing = context.routing();
     salt = context.startMs();
@@ -148,6 +151,12 @@ public final class LabelScan {
     }
     int leader = lags.getLeader(outwardLeader ^ direction);
     int device = topology.getSourceDevice(leader);
+    if (tunnels.isTransitSwitch(device)
+        || tunnels.findEndpoint(new IpAddress(input.destinationHigh(), input.destinationLow()))
+            != Topology.NONE) {
+      // Flows are traced by their inner header, which a model of the outer one would misroute.
+      return;
+    }
     if (opaqueSwitches.get(device) && !topology.isHostLink(leader >> 1)) {
       MemberSet members =
           routing.findMemberSet(

@@ -26,10 +26,15 @@ public final class CableComparison {
   /** A week has about e^13 events at hosts, and each is tested in several windows. */
   private static final double MIN_ISOLATION_EVIDENCE = 14;
 
-  /** A week has about e^4 faults. */
-  private static final double MIN_SIBLING_MARGIN = 9;
+  /**
+   * The margin is against equally slow cables, so a faulty sibling is far less probable than that.
+   */
+  private static final double MIN_SIBLING_MARGIN = LocationEvidence.MARGIN;
 
-  /** The cables' other hops differ, so one cause may slow this many times as many flows on one. */
+  /**
+   * The cables' other hops differ, so one cause may give a flow this many times the odds of being
+   * slow on one.
+   */
   private static final double RATE_TOLERANCE = 1.25;
 
   /** The two directions carry different traffic, so a fault may show this much less in one. */
@@ -71,6 +76,11 @@ public final class CableComparison {
     sums.addCounts(window, weight);
     for (int direction = 0; direction < 2; direction++) {
       double testedCount = weight * window.getCount(ownMember, direction, TESTED);
+      if (window.hasOuterRecords[direction]) {
+        // Outer records have no healthy rate, so any share of them may be slow.
+        expectedCounts[getIndex(direction, OUTLIERS)] += (float) testedCount;
+        expectedCounts[getIndex(direction, DEEP_OUTLIERS)] += (float) testedCount;
+      }
       for (int band = 0; band < Severity.BAND_COUNT; band++) {
         float count = (float) (testedCount * observation.model().getRate(link, direction, band));
         expectedCounts[getIndex(direction, OUTLIERS)] += count;
@@ -316,8 +326,8 @@ public final class CableComparison {
 
   /**
    * Returns the log-likelihood ratio of two binomial samples against the null model that the first
-   * has at most {@code ratio} times the rate of the second. The rates under that constraint are the
-   * lower root of a quadratic.
+   * has at most {@code ratio} times the odds of the second. The first count under that constraint
+   * is the lower root of a quadratic.
    */
   static double compareRates(
       double firstSlowCount,
@@ -325,17 +335,19 @@ public final class CableComparison {
       double secondSlowCount,
       double secondCount,
       double ratio) {
-    if (firstSlowCount * secondCount <= ratio * secondSlowCount * firstCount) {
+    if (firstSlowCount * (secondCount - secondSlowCount)
+        <= ratio * secondSlowCount * (firstCount - firstSlowCount)) {
       return 0;
     }
-    double quadratic = ratio * (firstCount + secondCount);
-    double linear = ratio * (firstCount + secondSlowCount) + firstSlowCount + secondCount;
-    double constant = firstSlowCount + secondSlowCount;
-    double secondRate =
-        (linear - Math.sqrt(Math.max(0, linear * linear - 4 * quadratic * constant)))
-            / (2 * quadratic);
-    return computeDeviance(firstSlowCount, firstCount, ratio * secondRate)
-        + computeDeviance(secondSlowCount, secondCount, secondRate);
+    double slowCount = firstSlowCount + secondSlowCount;
+    double linear = ratio * (firstCount + slowCount) + secondCount - slowCount;
+    double constant = ratio * firstCount * slowCount;
+    double fittedCount =
+        2
+            * constant
+            / (linear + Math.sqrt(Math.max(0, linear * linear - 4 * (ratio - 1) * constant)));
+    return computeDeviance(firstSlowCount, firstCount, fittedCount / firstCount)
+        + computeDeviance(secondSlowCount, secondCount, (slowCount - fittedCount) / secondCount);
   }
 
   /** Returns the binomial log-likelihood ratio of the observed rate against {@code rate}. */

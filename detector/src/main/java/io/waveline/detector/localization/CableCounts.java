@@ -24,6 +24,10 @@ final class CableCounts {
   private static final double MIN_ACTIVE_COUNT = 3;
 
   final int[] links;
+
+  /** By direction, in one window: whether the counts are those of {@link TunnelScores}. */
+  final boolean[] hasOuterRecords = new boolean[2];
+
   private final float[] counts;
 
   CableCounts(int[] links) {
@@ -44,6 +48,21 @@ final class CableCounts {
                   reports.get(
                       ReportKeys.getCableKey(2 * links[member] + direction, observer, statistic));
         }
+      }
+    }
+  }
+
+  /** Replaces {@code direction} by the statistics of outer records, if those are more. */
+  void preferOuterRecords(int direction, double[][] countsByMember) {
+    if (Arrays.stream(countsByMember).mapToDouble(row -> row[TESTED.index]).reduce(0, Double::sum)
+        <= sumCounts(direction, TESTED)) {
+      return;
+    }
+    hasOuterRecords[direction] = true;
+    for (int member = 0; member < links.length; member++) {
+      for (CableStatistic statistic : CableStatistic.values()) {
+        counts[getIndex(member, direction, statistic)] =
+            (float) countsByMember[member][statistic.index];
       }
     }
   }

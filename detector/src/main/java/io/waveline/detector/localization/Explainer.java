@@ -8,6 +8,7 @@ import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.EvidenceQuery;
 import io.waveline.detector.rounds.EvidenceSummary;
 import io.waveline.detector.rounds.OutlierFlow;
+import io.waveline.detector.topology.TunnelFabric;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -98,6 +99,12 @@ public final class Explainer {
         .forEachElement(
             evidences.stream().filter(evidence -> !evidence.isSelected()).toList(),
             evidence -> testCandidate(evidence, observation));
+    if (!TunnelFabric.of(observation.getTopology()).isEmpty()) {
+      observation
+          .parallelism()
+          .forEachElement(
+              evidences, new TunnelScores(evidences, reportedHops, observation)::countCables);
+    }
     return evidences;
   }
 

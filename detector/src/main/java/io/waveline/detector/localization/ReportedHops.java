@@ -30,16 +30,20 @@ public final class ReportedHops {
     this.linkReports = linkReports;
     reportKeys =
         Arrays.stream(linkReports.getSortedKeys())
-            .filter(key -> isTrusted(ReportKeys.getHop(key) >> 2))
+            .filter(key -> ReportKeys.isOutlierKey(key) && isTrusted(ReportKeys.getHop(key) >> 2))
             .toArray();
   }
 
   /** Returns the counts of {@code link} and its siblings; none if their ports are contradicted. */
   CableCounts countCables(int link) {
     return topology.isRedundantLink(link)
-        ? new CableCounts(
-            topology.listRedundantLinks(link), isTrusted(link) ? linkReports : new CounterMap())
+        ? new CableCounts(topology.listRedundantLinks(link), getReports(link))
         : CableCounts.NONE;
+  }
+
+  /** Returns the counts of all reports, or none if the ports of {@code link} are contradicted. */
+  CounterMap getReports(int link) {
+    return isTrusted(link) ? linkReports : new CounterMap();
   }
 
   private boolean isTrusted(int link) {

@@ -8,6 +8,8 @@ public final class ReportKeys {
   private static final int HOP_BITS = 25;
   private static final int HOST_BITS = 7;
 
+  private static final long FIRST_TUNNEL_KEY = getFlowKey(OutlierFlow.HASH_RANGE + 1, 0, 0);
+
   private ReportKeys() {}
 
   /** The hosts extend the hash, because a collision would exclude an outlier's true hop. */
@@ -44,6 +46,17 @@ public final class ReportKeys {
   public static long getCableKey(int directedLink, int observer, CableStatistic statistic) {
     long column = 1 + (long) observer * CableStatistic.COUNT + statistic.index;
     return getRecordCountKey(encodeHop(directedLink, 0)) | column << HOP_BITS;
+  }
+
+  /** Returns the key of the first of the consecutive {@link TunnelCells}. */
+  public static long getTunnelKey(int directedLink, int observer) {
+    return FIRST_TUNNEL_KEY
+        + ((long) directedLink * CableStatistic.OBSERVER_COUNT + observer) * TunnelCells.COUNT;
+  }
+
+  /** Returns whether {@code key} is a result of {@link #getOutlierKey}. */
+  public static boolean isOutlierKey(long key) {
+    return key < getRecordCountKey(0);
   }
 
   /** {@code role} is 0 for data and 1 for ACKs. */

@@ -58,6 +58,7 @@ public final class CountScan {
   private final InterfaceScan interfaces;
   private final CableScan cables;
   private final OutsideScan outside;
+  private final TunnelScan tunnels;
   private final TrafficSample trafficSample = new TrafficSample();
   private final RepetitionScan repetitions;
 
@@ -93,6 +94,7 @@ public final class CountScan {
     columns = chunks.columns;
     GroupTable groups = new GroupTable(query.thresholds());
     traits = new RecordTraits(context.routing(), chunks, query.isLonePacketStalled());
+    tunnels = new TunnelScan(context.topology(), chunks, query.traceSample().stride());
     outside = new OutsideScan(context.topology(), chunks, traits);
     scorer = new RecordScorer(columns, traits, query.servicePorts(), groups);
     points = new MeteringPoints(context.topology(), corrections, chunks, traits, scorer);
@@ -154,6 +156,7 @@ public final class CountScan {
 
   /** Follows {@link #createSummary}, once. {@code addMessages} adds all messages again. */
   EvidenceSummary collectEvidence(EvidenceQuery evidenceQuery, Runnable addMessages) {
+    CounterMap tunnelHistograms = tunnels.collectHistograms(evidenceQuery.links());
     EvidenceSummary summary =
         retained.collectEvidence(
             evidenceQuery,
@@ -162,6 +165,7 @@ public final class CountScan {
               chunks.flushChunk();
               counters.releaseTable();
             });
+    tunnelHistograms.forEachCounter(summary.getLinkReports()::add);
     cables.collectCounts(evidenceQuery.links(), summary.getLinkReports());
     return summary;
   }
@@ -290,8 +294,7 @@ public final class CountScan {
     for (int position = 0; position < points.laterRowCount; position++) {
       int row = points.laterRows[position];
       if (!traits.hasTrait(row, KNOWN_HOSTS)) {
-        tally.unknownHostCount++;
-        outside.addRecord(row);
+        countUnknownHosts(row);
         evidenceCounts[row] = 0;
         removeLoad(row);
       } else if (points.isRepetition(row)) {
@@ -307,6 +310,16 @@ public final class CountScan {
           removeEvidence(row);
         }
       }
+    }
+  }
+
+  private void countUnknownHosts(int row) {
+    if (tunnels.addRecord(row, traits.getFlowHash(row))) {
+      tally.laterExporterCount++;
+      tally.redundantCount++;
+    } else {
+      tally.unknownHostCount++;
+      outside.addRecord(row);
     }
   }
 
