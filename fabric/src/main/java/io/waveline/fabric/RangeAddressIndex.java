@@ -2,65 +2,103 @@ package io.waveline.fabric;
 
 import io.waveline.common.IpAddress;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
- * The index of an inventory in which a host has several addresses or a prefix. Block n is the nth
- * {@link HostRange}, and one further block stands for all other addresses. The ranges are disjoint
- * prefixes, so a lookup probes a hash table once for each prefix length, in any order.
+ * The index of an inventory in which a host has several addresses or a prefix. Each {@link
+ * HostRange} is a block, and one further block stands for all other addresses. A <em>node</em> has
+ * a bit for each of 64 adjacent prefixes of one length, whose blocks are consecutive. Address plans
+ * are dense, so the nodes fit the cache where the ranges would not. The ranges are disjoint, so a
+ * lookup probes the table of nodes once for each prefix length of its IP version, in any order.
  */
 final class RangeAddressIndex implements AddressIndex {
-  /** The two halves of a block's first address, and of its network mask. */
-  private static final int WORD_COUNT = 4;
+  private static final int NODE_BITS = 6;
 
-  private static final int ADDRESS_BITS = 128;
+  // The words of a node: its first address, its bitmap, and its count of host bits above its first
+  // block.
+  private static final int HIGH = 0;
+  private static final int LOW = 1;
+  private static final int BITMAP = 2;
+  private static final int FIRST_BLOCK = 3;
+  private static final int NODE_LENGTH = 4;
 
-  /** A prefix length is common if at least one in this many ranges has it. */
-  private static final int COMMON_LENGTH_DIVISOR = 8;
-
-  private final long[] prefixWords;
   private final int[] hosts;
-  private final int ipv4Count;
   private final int absentBlock;
 
-  /** Blocks by the hash of their first address, with linear probing. */
-  private final int[] slots;
+  /** A hash table with linear probing. An empty slot has an empty bitmap. */
+  private final long[] nodes;
 
   private final int slotShift;
+  private final Level[] ipv4Levels;
+  private final Level[] ipv6Levels;
 
-  /** The prefix lengths in use, of 128 bits, with the most frequent first. */
-  private final int[] lengths;
+  /**
+   * The prefixes that leave {@code hostBitCount} bits of an address, and the masks of their nodes.
+   */
+  private record Level(int hostBitCount, long highMask, long lowMask) {
+    static Level of(HostRange range) {
+      int hostBitCount =
+          Long.bitCount(range.first().high() ^ range.last().high())
+              + Long.bitCount(range.first().low() ^ range.last().low());
+      return new Level(
+          hostBitCount,
+          computeMask(hostBitCount + NODE_BITS - Long.SIZE),
+          computeMask(hostBitCount + NODE_BITS));
+    }
 
-  private final int commonLengthCount;
+    private static long computeMask(int zeroCount) {
+      return zeroCount >= Long.SIZE ? 0 : -1L << Math.max(0, zeroCount);
+    }
 
+    /**
+     * Returns the bit of the address in its node's bitmap. A shift takes the lowest six bits of its
+     * distance.
+     */
+    long getBit(long high, long low) {
+      return 1L
+          << (hostBitCount >= Long.SIZE
+              ? high >>> hostBitCount
+              : low >>> hostBitCount | high << 1 << ~hostBitCount);
+    }
+  }
+
+  private record NodeKey(Level level, long high, long low) {
+    static NodeKey of(HostRange range) {
+      Level level = Level.of(range);
+      return new NodeKey(
+          level, range.first().high() & level.highMask, range.first().low() & level.lowMask);
+    }
+  }
+
+  /** {@code ranges} are in ascending order. */
   RangeAddressIndex(List<HostRange> ranges) {
     absentBlock = ranges.size();
-    ipv4Count = (int) ranges.stream().filter(range -> range.first().isIpv4()).count();
-    prefixWords = new long[WORD_COUNT * (absentBlock + 1)];
     hosts = new int[absentBlock + 1];
     hosts[absentBlock] = Topology.NONE;
-    slots = new int[8 * Integer.highestOneBit(absentBlock + 1)];
-    slotShift = Long.numberOfLeadingZeros(slots.length - 1);
-    Arrays.fill(slots, absentBlock);
-    int[] countsByLength = new int[ADDRESS_BITS + 1];
-    for (int block = 0; block < absentBlock; block++) {
-      countsByLength[addRange(block, ranges.get(block))]++;
+    ipv4Levels = listLevels(ranges, true);
+    ipv6Levels = listLevels(ranges, false);
+    Map<NodeKey, List<HostRange>> rangesByNode =
+        ranges.stream()
+            .collect(Collectors.groupingBy(NodeKey::of, LinkedHashMap::new, Collectors.toList()));
+    int slotCount = 4 * Integer.highestOneBit(rangesByNode.size() + 1);
+    slotShift = Long.numberOfLeadingZeros(slotCount - 1);
+    nodes = new long[NODE_LENGTH * slotCount];
+    int block = 0;
+    for (Map.Entry<NodeKey, List<HostRange>> entry : rangesByNode.entrySet()) {
+      NodeKey key = entry.getKey();
+      int node = findNode(key.level, key.high, key.low);
+      nodes[node + HIGH] = key.high;
+      nodes[node + LOW] = key.low;
+      nodes[node + FIRST_BLOCK] = (long) key.level.hostBitCount << Integer.SIZE | block;
+      for (HostRange range : entry.getValue()) {
+        nodes[node + BITMAP] |= key.level.getBit(range.first().high(), range.first().low());
+        hosts[block++] = range.host();
+      }
     }
-    lengths =
-        IntStream.rangeClosed(0, ADDRESS_BITS)
-            .filter(length -> countsByLength[length] > 0)
-            .boxed()
-            .sorted(Comparator.comparingInt(length -> -countsByLength[length]))
-            .mapToInt(Integer::intValue)
-            .toArray();
-    commonLengthCount =
-        (int)
-            Arrays.stream(lengths)
-                .filter(length -> countsByLength[length] >= ranges.size() / COMMON_LENGTH_DIVISOR)
-                .count();
   }
 
   @Override
@@ -75,35 +113,20 @@ final class RangeAddressIndex implements AddressIndex {
 
   @Override
   public int findBlock(long high, long low) {
-    for (int length : lengths) {
-      int slot = getFirstSlot(high & getHighMask(length), low & getLowMask(length));
-      for (; slots[slot] != absentBlock; slot = (slot + 1) & (slots.length - 1)) {
-        if (computeMismatch(slots[slot], high, low) == 0 && matchesFamily(slots[slot], high, low)) {
-          return slots[slot];
-        }
+    for (Level level : IpAddress.isIpv4(high, low) ? ipv4Levels : ipv6Levels) {
+      int node = findNode(level, high & level.highMask, low & level.lowMask);
+      long bit = level.getBit(high, low);
+      if ((nodes[node + BITMAP] & bit) != 0) {
+        return (int) nodes[node + FIRST_BLOCK] + Long.bitCount(nodes[node + BITMAP] & (bit - 1));
       }
     }
     return absentBlock;
   }
 
-  /** Reads the first slot for each common length without a branch, so that cache misses overlap. */
   @Override
   public void findBlocks(long[] highs, long[] lows, int count, int[] blocks) {
-    Arrays.fill(blocks, 0, count, absentBlock);
-    for (int index = 0; index < commonLengthCount; index++) {
-      long highMask = getHighMask(lengths[index]);
-      long lowMask = getLowMask(lengths[index]);
-      for (int row = 0; row < count; row++) {
-        int block = slots[getFirstSlot(highs[row] & highMask, lows[row] & lowMask)];
-        long mismatch = computeMismatch(block, highs[row], lows[row]);
-        int mismatchMask = (int) ((mismatch | -mismatch) >> 63);
-        blocks[row] = Math.min(blocks[row], block | mismatchMask >>> 1);
-      }
-    }
     for (int row = 0; row < count; row++) {
-      if (blocks[row] == absentBlock || !matchesFamily(blocks[row], highs[row], lows[row])) {
-        blocks[row] = findBlock(highs[row], lows[row]);
-      }
+      blocks[row] = findBlock(highs[row], lows[row]);
     }
   }
 
@@ -114,44 +137,31 @@ final class RangeAddressIndex implements AddressIndex {
     }
   }
 
-  /** Returns the prefix length of {@code range}. */
-  private int addRange(int block, HostRange range) {
-    IpAddress first = range.first();
-    int offset = WORD_COUNT * block;
-    prefixWords[offset] = first.high();
-    prefixWords[offset + 1] = first.low();
-    prefixWords[offset + 2] = ~(first.high() ^ range.last().high());
-    prefixWords[offset + 3] = ~(first.low() ^ range.last().low());
-    int slot = getFirstSlot(first.high(), first.low());
-    while (slots[slot] != absentBlock) {
-      slot = (slot + 1) & (slots.length - 1);
+  /** Returns the offset of the node with this first address, or of the empty slot for it. */
+  private int findNode(Level level, long high, long low) {
+    int node =
+        NODE_LENGTH
+            * (int)
+                ((HashCommon.mix(HashCommon.mix(high) + low) * 0xc2b2ae3d27d4eb4fL) >>> slotShift);
+    while (((nodes[node + HIGH] ^ high)
+                | (nodes[node + LOW] ^ low)
+                | ((nodes[node + FIRST_BLOCK] >> Integer.SIZE) ^ level.hostBitCount))
+            != 0
+        && nodes[node + BITMAP] != 0) {
+      node = (node + NODE_LENGTH) & (nodes.length - 1);
     }
-    slots[slot] = block;
-    hosts[block] = range.host();
-    return Long.bitCount(prefixWords[offset + 2]) + Long.bitCount(prefixWords[offset + 3]);
+    return node;
   }
 
-  /** Returns 0 if the prefix of {@code block} contains the address. */
-  private long computeMismatch(int block, long high, long low) {
-    int offset = WORD_COUNT * block;
-    return ((high ^ prefixWords[offset]) & prefixWords[offset + 2])
-        | ((low ^ prefixWords[offset + 1]) & prefixWords[offset + 3]);
-  }
-
-  /** A short IPv6 prefix also covers the mapped form of IPv4 addresses. */
-  private boolean matchesFamily(int block, long high, long low) {
-    return (block < ipv4Count) == IpAddress.isIpv4(high, low);
-  }
-
-  private int getFirstSlot(long high, long low) {
-    return (int) ((HashCommon.mix(HashCommon.mix(high) + low) * 0xc2b2ae3d27d4eb4fL) >>> slotShift);
-  }
-
-  private static long getHighMask(int length) {
-    return length == 0 ? 0 : -1L << Math.max(0, Long.SIZE - length);
-  }
-
-  private static long getLowMask(int length) {
-    return getHighMask(Math.max(0, length - Long.SIZE));
+  /** Returns the levels of one IP version, with the most frequent first. */
+  private static Level[] listLevels(List<HostRange> ranges, boolean isIpv4) {
+    return ranges.stream()
+        .filter(range -> range.first().isIpv4() == isIpv4)
+        .collect(Collectors.groupingBy(Level::of, LinkedHashMap::new, Collectors.counting()))
+        .entrySet()
+        .stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .map(Map.Entry::getKey)
+        .toArray(Level[]::new);
   }
 }

@@ -4,7 +4,6 @@ import io.waveline.common.ContentHash;
 import io.waveline.common.IpAddress;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -60,8 +59,7 @@ public final class Topology {
   private final int hostLinkCount;
   private final Bundles bundles;
 
-  /** By host; empty if every host has one link. */
-  private final int[] attachmentGroups;
+  private final HostSwitches hostSwitches;
 
   /** The directed links that leave each device, in ascending order of ifindex. */
   private final IndexGroups ports;
@@ -125,7 +123,7 @@ public final class Topology {
     portIfindexes =
         Arrays.stream(ports.indexes).map(link -> ifindexes[link] ^ Integer.MIN_VALUE).toArray();
     bundles = new Bundles(this);
-    attachmentGroups = hasMultihomedHosts() ? computeAttachmentGroups() : IntArrays.EMPTY_ARRAY;
+    hostSwitches = new HostSwitches(this);
     hostIndex =
         hasHostPrefixes()
             ? new RangeAddressIndex(HostRange.listRanges(this))
@@ -297,7 +295,7 @@ public final class Topology {
 
   /** Returns whether {@code link} is one of several links of a host. */
   public boolean isMultihomedLink(int link) {
-    return hasMultihomedHosts() && isHostLink(link) && getPortCount(getSourceDevice(2 * link)) > 1;
+    return hasMultihomedHosts() && hostSwitches.isMultihomedLink(link);
   }
 
   /** Returns whether a host or a LAG selects among cables, which no route states. */
@@ -397,9 +395,7 @@ public final class Topology {
    * if there is one, and otherwise a number from the switch count on.
    */
   public int getAttachmentGroup(int host) {
-    return attachmentGroups.length == 0
-        ? getAttachedSwitch(host)
-        : attachmentGroups[host - switchCount];
+    return hasMultihomedHosts() ? hostSwitches.getGroup(host) : getAttachedSwitch(host);
   }
 
   /** Returns, by switch, the lowest switch that multihomed hosts connect it with. */
@@ -416,18 +412,15 @@ public final class Topology {
 
   /** Returns the lowest directed link from {@code host} to switch {@code device}. */
   public int findUplink(int host, int device) {
-    for (int port = ports.offsets[host]; port < ports.offsets[host + 1]; port++) {
-      if (getTargetDevice(ports.indexes[port]) == device) {
-        return bundles.getLeader(ports.indexes[port]);
-      }
+    if (hasMultihomedHosts()) {
+      return hostSwitches.findUplink(host, device);
     }
-    return NONE;
+    return getAttachedSwitch(host) == device ? getUplink(host) : NONE;
   }
 
   /** Returns whether {@code host} has a link to switch {@code device}. */
   public boolean isAttached(int host, int device) {
-    return getAttachedSwitch(host) == device
-        || (hasMultihomedHosts() && findUplink(host, device) != NONE);
+    return findUplink(host, device) != NONE;
   }
 
   /** Returns the lowest switch that {@code host} has a link to, which stands for its rack. */
@@ -539,20 +532,6 @@ public final class Topology {
 
   public AddressIndex getHostIndex() {
     return hostIndex;
-  }
-
-  private int[] computeAttachmentGroups() {
-    Map<IntList, Integer> groupBySwitches = new HashMap<>();
-    int[] groups = new int[getHostCount()];
-    for (int host = 0; host < groups.length; host++) {
-      int[] attached = listAttachedSwitches(switchCount + host);
-      groups[host] =
-          attached.length == 1
-              ? attached[0]
-              : groupBySwitches.computeIfAbsent(
-                  IntList.of(attached), _ -> switchCount + groupBySwitches.size());
-    }
-    return groups;
   }
 
   private static Map<String, Integer> indexByName(int start, int end, IntFunction<String> getName) {

@@ -46,7 +46,7 @@ public final class CableComparison {
   private CableCounts sums = CableCounts.NONE;
   private int ownMember;
 
-  /** By direction and statistic: the counts that the candidate would have without an impairment. */
+  /** By direction and statistic: the counts that the cables would have without an impairment. */
   private final float[] expectedCounts = new float[2 * CableStatistic.COUNT];
 
   /**
@@ -65,6 +65,9 @@ public final class CableComparison {
       clearSums();
       sums = new CableCounts(window.links);
       missingCounts = new float[2 * window.links.length];
+      if (evidence.siblingComparison != null) {
+        copySums(evidence.siblingComparison);
+      }
     }
     if (sums.links.length == 0) {
       return;
@@ -75,7 +78,7 @@ public final class CableComparison {
         computeDistinctShare(evidence) / observation.model().getDispersion(link, Severity.MEDIUM);
     sums.addCounts(window, weight);
     for (int direction = 0; direction < 2; direction++) {
-      double testedCount = weight * window.getCount(ownMember, direction, TESTED);
+      double testedCount = weight * window.sumCounts(direction, TESTED);
       if (window.hasOuterRecords[direction]) {
         // Outer records have no healthy rate, so any share of them may be slow.
         expectedCounts[getIndex(direction, OUTLIERS)] += (float) testedCount;
@@ -155,6 +158,26 @@ public final class CableComparison {
     for (float[] counts : listArrays()) {
       for (int index = 0; index < counts.length; index++) {
         counts[index] /= 2;
+      }
+    }
+  }
+
+  /** Returns a copy that later windows do not change. */
+  CableComparison createSnapshot() {
+    CableComparison snapshot = new CableComparison();
+    snapshot.sums = new CableCounts(sums.links);
+    snapshot.missingCounts = new float[missingCounts.length];
+    snapshot.copySums(this);
+    return snapshot;
+  }
+
+  /** Replaces empty sums by those of {@code source}, if it has the same links. */
+  private void copySums(CableComparison source) {
+    if (sums.links.length > 0 && Arrays.equals(sums.links, source.sums.links)) {
+      sums.addCounts(source.sums, 1);
+      for (int index = 0; index < listArrays().size(); index++) {
+        float[] counts = source.listArrays().get(index);
+        System.arraycopy(counts, 0, listArrays().get(index), 0, counts.length);
       }
     }
   }
@@ -246,7 +269,7 @@ public final class CableComparison {
                     ownCount,
                     getCount(sibling, direction, statistic),
                     getCount(sibling, direction, TESTED),
-                    RATE_TOLERANCE));
+                    1));
         evidence =
             Math.max(
                 evidence,
@@ -321,7 +344,7 @@ public final class CableComparison {
 
   private double getHealthyRate(int direction, CableStatistic statistic) {
     return expectedCounts[getIndex(direction, statistic)]
-        / Math.max(1, sums.getCount(ownMember, direction, TESTED));
+        / Math.max(1, sums.sumCounts(direction, TESTED));
   }
 
   /**

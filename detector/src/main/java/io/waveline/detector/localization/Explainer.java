@@ -105,7 +105,25 @@ public final class Explainer {
           .forEachElement(
               evidences, new TunnelScores(evidences, reportedHops, observation)::countCables);
     }
+    double suspectScore = Hypotheses.computeSuspectScore(observation.getTopology());
+    for (WindowEvidence evidence : evidences.reversed()) {
+      if (evidence.cables.links.length > 0
+          && evidence.candidate.getScore() >= suspectScore
+          && !evidence.candidate.hasAlarm()) {
+        shareComparison(evidence, evidenceByLink);
+      }
+    }
     return evidences;
+  }
+
+  private static void shareComparison(
+      WindowEvidence evidence, Int2ObjectOpenHashMap<WindowEvidence> evidenceByLink) {
+    CableComparison snapshot = evidence.candidate.getLocation().cables.createSnapshot();
+    for (int link : evidence.cables.links) {
+      if (link != evidence.link && evidenceByLink.containsKey(link)) {
+        evidenceByLink.get(link).siblingComparison = snapshot;
+      }
+    }
   }
 
   private static void testCandidate(WindowEvidence evidence, Observation observation) {

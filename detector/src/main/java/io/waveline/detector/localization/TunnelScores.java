@@ -99,16 +99,12 @@ final class TunnelScores {
             addSlowRecords(sums, getRatio.applyAsDouble(cell), (double) count);
           });
     }
-    // Siblings lead to different switches, so all slow flows of a further cause may take the
-    // candidate.
+    double[] otherCauseCounts = new double[CableStatistic.COUNT];
     for (int cell = 0; cell < totals.length; cell++) {
-      if (otherCauseRates[cell] > 0) {
-        addSlowRecords(
-            counts[siblings.findMember(evidence.link)],
-            getRatio.applyAsDouble(cell),
-            -otherCauseRates[cell] * totalCount);
-      }
+      addSlowRecords(
+          otherCauseCounts, getRatio.applyAsDouble(cell), otherCauseRates[cell] * totalCount);
     }
+    subtractOtherCauses(counts, siblings.findMember(evidence.link), otherCauseCounts);
     return counts;
   }
 
@@ -154,11 +150,29 @@ final class TunnelScores {
   }
 
   private static void addSlowRecords(double[] sums, double ratio, double count) {
-    int outliers = CableStatistic.OUTLIERS.index;
-    int deepOutliers = CableStatistic.DEEP_OUTLIERS.index;
-    sums[outliers] = Math.max(0, sums[outliers] + (ratio >= OUTLIER_RATIO ? count : 0));
-    sums[deepOutliers] =
-        Math.max(0, sums[deepOutliers] + (ratio >= DEEP_OUTLIER_RATIO ? count : 0));
+    sums[CableStatistic.OUTLIERS.index] += ratio >= OUTLIER_RATIO ? count : 0;
+    sums[CableStatistic.DEEP_OUTLIERS.index] += ratio >= DEEP_OUTLIER_RATIO ? count : 0;
+  }
+
+  /**
+   * Siblings lead to different switches, so all slow flows of a further cause may take the
+   * candidate. They are taken from its excess over the siblings.
+   */
+  private static void subtractOtherCauses(
+      double[][] counts, int ownMember, double[] otherCauseCounts) {
+    double[] own = counts[ownMember];
+    double[] siblingSums = new double[CableStatistic.COUNT];
+    Arrays.setAll(
+        siblingSums,
+        index ->
+            Arrays.stream(counts).mapToDouble(row -> row[index]).reduce(0, Double::sum)
+                - own[index]);
+    double scale =
+        own[CableStatistic.TESTED.index] / Math.max(1, siblingSums[CableStatistic.TESTED.index]);
+    for (int index :
+        new int[] {CableStatistic.OUTLIERS.index, CableStatistic.DEEP_OUTLIERS.index}) {
+      own[index] -= Math.clamp(own[index] - scale * siblingSums[index], 0, otherCauseCounts[index]);
+    }
   }
 
   private static double[] sumCells(

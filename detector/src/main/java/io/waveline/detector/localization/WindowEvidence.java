@@ -100,6 +100,12 @@ public final class WindowEvidence {
   /** The counts of the link and of the other cables of its bundle or its host. */
   CableCounts cables = CableCounts.NONE;
 
+  /**
+   * That of the strongest suspected sibling before this window. Siblings take turns as the cause,
+   * so a new episode continues it.
+   */
+  @Nullable CableComparison siblingComparison;
+
   /** See {@link CableComparison#isRuledOut}. */
   boolean hasFaultySibling;
 

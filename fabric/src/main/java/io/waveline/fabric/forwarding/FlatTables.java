@@ -50,6 +50,8 @@ public record FlatTables(int[] headers, int[] rows, int[] pages, long[] members)
   /** Marks a frontier's member that holds only for some spans; see {@code Frontiers}. */
   public static final long PROVISIONAL_FLAG = 1L << 31;
 
+  private static final long OPAQUE_GROUP_FLAG = 1L << 30;
+
   /** A frontier's member that has not been computed. It is provisional. */
   public static final long EMPTY_MEMBER = -1;
 
@@ -61,6 +63,24 @@ public record FlatTables(int[] headers, int[] rows, int[] pages, long[] members)
 
   public static long packMember(int hop, int nextNode) {
     return (long) hop << 32 | nextNode;
+  }
+
+  /**
+   * Returns the only member that the entry of an opaque switch's group selects. It is provisional,
+   * has the group's signature as its hop, and is followed by the group's members in the order of
+   * their ranks.
+   */
+  static long packOpaqueGroup(MemberSet group) {
+    return packMember(group.getSignature(), group.size()) | PROVISIONAL_FLAG | OPAQUE_GROUP_FLAG;
+  }
+
+  /**
+   * Returns the number of members after a result of {@link #packOpaqueGroup}, and 0 for any other
+   * member.
+   */
+  public static int getOpaqueGroupSize(long member) {
+    int size = (int) (member ^ PROVISIONAL_FLAG ^ OPAQUE_GROUP_FLAG);
+    return (size & ~GROUP_SIZE_MASK) == 0 ? size : 0;
   }
 
   public static int getHop(long member) {

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Builds {@link FlatTables}. Rows, pages and members are only appended, so the tables of earlier
@@ -75,16 +76,17 @@ public final class FlatTablesBuilder {
   void setTable(int device, DeviceTable table) {
     int memberOffset = members.size();
     EcmpHash hash = getUsableHash(topology, device);
-    boolean hasColumnarHash = hash == EcmpHash.MURMUR3 || hash == EcmpHash.CRC32;
+
     Object2IntMap<int[]> groupEntries = createArrayMap();
     int[] runs = new int[2 * table.runStarts.length];
     for (int run = 0; run < table.runStarts.length; run++) {
       GroupTimeline timeline = table.timelines[run];
       int[] group = timeline.getLatestGroup();
       int entry =
-          !hasColumnarHash && group.length > 1
+          hash.isLinux() && group.length > 1
               ? FlatTables.UNRESOLVED
-              : groupEntries.computeIfAbsent(group, _ -> appendGroup(group, memberOffset));
+              : groupEntries.computeIfAbsent(
+                  group, _ -> appendGroup(group, memberOffset, hash == EcmpHash.OPAQUE));
       boolean isChanged =
           entry != FlatTables.UNRESOLVED && timeline.getLastChangeMs() > table.firstRouteMs;
       runs[2 * run] = table.runStarts[run];
@@ -154,7 +156,7 @@ public final class FlatTablesBuilder {
         rowOffsets.computeIfAbsent(runs, _ -> appendRow(runs)));
   }
 
-  private int appendGroup(int[] group, int memberOffset) {
+  private int appendGroup(int[] group, int memberOffset, boolean isOpaque) {
     int groupOffset = members.size() - memberOffset;
     boolean isResolved = group.length > 0 && groupOffset <= FlatTables.MAX_GROUP_OFFSET;
     for (int link : group) {
@@ -163,10 +165,20 @@ public final class FlatTablesBuilder {
     if (!isResolved) {
       return FlatTables.UNRESOLVED;
     }
+    if (isOpaque && group.length > 1) {
+      MemberSet ranked = new MemberSet(topology, group);
+      members.add(FlatTables.packOpaqueGroup(ranked));
+      IntStream.range(0, ranked.size()).map(ranked::getLink).forEach(this::appendMember);
+      return groupOffset << FlatTables.GROUP_SIZE_BITS | 1;
+    }
     for (int link : group) {
-      members.add(FlatTables.packMember(link, topology.getTargetDevice(link)));
+      appendMember(link);
     }
     return groupOffset << FlatTables.GROUP_SIZE_BITS | group.length;
+  }
+
+  private void appendMember(int link) {
+    members.add(FlatTables.packMember(link, topology.getTargetDevice(link)));
   }
 
   private int appendRow(int[] runs) {

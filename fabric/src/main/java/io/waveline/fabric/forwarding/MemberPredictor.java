@@ -23,4 +23,7 @@ public interface MemberPredictor {
 
   /** Returns the directed link that switch {@code device} selects, or {@link #UNPREDICTED}. */
   int predictLink(int device, MemberSet members, HashInput input);
+
+  /** A faster form of {@link #predictLink}, which may leave any selection without a result. */
+  default void predictRanks(PredictionBatch batch) {}
 }

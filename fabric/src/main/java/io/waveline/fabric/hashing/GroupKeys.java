@@ -12,8 +12,11 @@ public final class GroupKeys {
   private GroupKeys() {}
 
   public static long createKey(int device, MemberSet members, HashInput input) {
-    return replaceDevice(
-        members.getSignature() ^ (2 * input.protocol() + (input.isIpv4() ? 0 : 1)), device);
+    return createKey(device, members.getSignature(), input);
+  }
+
+  static long createKey(int device, int signature, HashInput input) {
+    return replaceDevice(signature ^ (2 * input.protocol() + (input.isIpv4() ? 0 : 1)), device);
   }
 
   public static int getDevice(long groupKey) {

@@ -18,7 +18,10 @@ public record GroupModel(SlotSelector selector, int memberCount, int[] ranks) {
 
   /** Returns the selected member's rank, or {@link #UNKNOWN}. */
   public int predictRank(HashInput input) {
-    int slot = selector.selectSlot(input, memberCount);
+    return getRank(selector.selectSlot(input, memberCount));
+  }
+
+  int getRank(int slot) {
     return slot == SlotSelector.NO_SLOT ? UNKNOWN : ranks[slot];
   }
 

@@ -5,6 +5,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.forwarding.HashInput;
 import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.fabric.forwarding.MemberSet;
+import io.waveline.fabric.forwarding.PredictionBatch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -43,6 +44,42 @@ public final class LearnedHashes implements MemberPredictor {
     return rank == GroupModel.UNKNOWN || rank >= members.size()
         ? UNPREDICTED
         : members.getLink(rank);
+  }
+
+  /**
+   * The models of a large fabric exceed the cache, so each level of references is read in a loop
+   * whose misses overlap.
+   */
+  @Override
+  public void predictRanks(PredictionBatch batch) {
+    GroupModel[] found = new GroupModel[batch.size];
+    int[] indexes = new int[batch.size];
+    int count = 0;
+    for (int index = 0; index < batch.size; index++) {
+      GroupModel model =
+          findModel(
+              GroupKeys.createKey(
+                  batch.devices[index], batch.signatures[index], batch.inputs[index]));
+      if (model != null) {
+        found[count] = model;
+        indexes[count++] = index;
+      }
+    }
+    int[] slots = new int[count];
+    for (int position = 0; position < count; position++) {
+      // Java has no prefetch instruction, so this sum is stored and later overwritten.
+      slots[position] =
+          found[position].selector().window().width() + found[position].ranks().length;
+    }
+    for (int position = 0; position < count; position++) {
+      slots[position] =
+          found[position]
+              .selector()
+              .selectSlot(batch.inputs[indexes[position]], found[position].memberCount());
+    }
+    for (int position = 0; position < count; position++) {
+      batch.ranks[indexes[position]] = found[position].getRank(slots[position]);
+    }
   }
 
   public @Nullable GroupModel findModel(long groupKey) {

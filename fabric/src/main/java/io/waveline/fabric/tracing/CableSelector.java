@@ -40,7 +40,7 @@ final class CableSelector {
       return ingressCable;
     }
     if (hopsByLag[lag] == ABSENT) {
-      hopsByLag[lag] = bundles.internBundle(Distribution.ofUniform(lags.getMembers(lag)));
+      hopsByLag[lag] = bundles.addUniformBundle(lags.getMembers(lag));
     }
     return hopsByLag[lag];
   }
@@ -53,10 +53,11 @@ final class CableSelector {
    */
   int selectHostLink(int host, int direction, int device, int reportedCable) {
     int firstLink = topology.getUplink(host) ^ direction;
-    if (topology.getPortCount(host) == 1) {
+    if (!topology.isMultihomedLink(firstLink >> 1)) {
       return firstLink;
     }
     if (reportedCable != Topology.NONE
+        && topology.isHostLink(reportedCable >> 1)
         && topology.getSourceDevice(reportedCable ^ direction) == host) {
       return reportedCable;
     }
@@ -65,9 +66,7 @@ final class CableSelector {
           topology.findUplink(host, device) ^ direction, Topology.NONE, Topology.NONE);
     }
     if (hopsByHost[firstLink] == ABSENT) {
-      hopsByHost[firstLink] =
-          selectHostLink(
-              host, direction, Distribution.ofUniform(topology.listAttachedSwitches(host)));
+      hopsByHost[firstLink] = addHostBundle(host, direction);
     }
     return hopsByHost[firstLink];
   }
@@ -77,6 +76,16 @@ final class CableSelector {
    */
   int selectHostLink(int host, int direction, Distribution switches) {
     return bundles.internHop(listHostLinks(topology, host, direction, switches));
+  }
+
+  private int addHostBundle(int host, int direction) {
+    if (topology.getPortCount(host) > 2) {
+      return selectHostLink(
+          host, direction, Distribution.ofUniform(topology.listAttachedSwitches(host)));
+    }
+    int first = topology.getEgressLink(host, 0) ^ direction;
+    int second = topology.getEgressLink(host, 1) ^ direction;
+    return bundles.addUniformBundle(new int[] {Math.min(first, second), Math.max(first, second)});
   }
 
   /** Divides the probability of each LAG's leader among its members. */

@@ -135,13 +135,15 @@ public final class FlowBatch {
     return size;
   }
 
-  HashInput createHashInput(int flow, int ingressIfindex) {
+  HashInput createHashInput(int flow, boolean isAck, int ingressIfindex) {
+    AddressColumns senders = getSources(isAck);
+    AddressColumns receivers = getSources(!isAck);
     return new HashInput(
-        sources.getHigh(flow),
-        sources.getLow(flow),
-        destinations.getHigh(flow),
-        destinations.getLow(flow),
-        ports[flow],
+        senders.getHigh(flow),
+        senders.getLow(flow),
+        receivers.getHigh(flow),
+        receivers.getLow(flow),
+        Integer.rotateLeft(ports[flow], isAck ? Short.SIZE : 0),
         protocols[flow],
         ingressIfindex);
   }

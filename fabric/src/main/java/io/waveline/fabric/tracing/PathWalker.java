@@ -13,6 +13,7 @@ import io.waveline.fabric.forwarding.FlatTables;
 import io.waveline.fabric.forwarding.GroupTimeline;
 import io.waveline.fabric.forwarding.HashInput;
 import io.waveline.fabric.forwarding.HashKeys;
+import io.waveline.fabric.forwarding.PredictionBatch;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -41,6 +42,11 @@ final class PathWalker {
   private final boolean hasCableChoices;
   private final boolean hasPredictedSwitch;
   private final HashKeys keys;
+  private final PredictionBatch predictions = new PredictionBatch(CAPACITY);
+
+  // By index of predictions.
+  private final int[] predictedPositions = new int[CAPACITY];
+  private final int[] ingressIfindexes = new int[CAPACITY];
 
   /** Absent until a flow meets an opaque switch. */
   private @Nullable Frontiers frontiers;
@@ -115,7 +121,8 @@ final class PathWalker {
         markFlowExceptions(batch, activeCount);
       }
       if (hasException(activeCount)) {
-        resolveExceptions(batch, paths, selectExceptions(activeCount));
+        resolveExceptions(
+            batch, paths, resolveOpaqueGroups(batch, paths, selectExceptions(activeCount)));
       }
       if (hasCableChoices) {
         selectCables(batch, isAck, activeCount);
@@ -287,7 +294,9 @@ final class PathWalker {
     int host = destinations.hosts[flow];
     boolean isAbandoned = status == TraceStatus.AMBIGUOUS || status == TraceStatus.UNTRACEABLE;
     boolean isReported =
-        reportedCable != Topology.NONE && topology.getTargetDevice(reportedCable) == host;
+        reportedCable != Topology.NONE
+            && topology.isHostLink(reportedCable >> 1)
+            && topology.getTargetDevice(reportedCable) == host;
     int node = isAbandoned || isReported ? Topology.NONE : lastNodes[flow];
     if (node < tables.length) {
       return cables.selectHostLink(host, 1, node, reportedCable);
@@ -377,6 +386,75 @@ final class PathWalker {
     return count;
   }
 
+  /**
+   * Selects the pinned or predicted members of unchanged opaque groups, and returns the number of
+   * exceptions that remain.
+   */
+  private int resolveOpaqueGroups(FlowBatch batch, PathColumns paths, int exceptionCount) {
+    long[] members = trustedTables.members();
+    int remainingCount = 0;
+    int predictedCount = 0;
+    for (int index = 0; index < exceptionCount; index++) {
+      int position = exceptions[index];
+      int flow = activeFlows[position];
+      int node = nodes[position];
+      if (FlatTables.getOpaqueGroupSize(selectedMembers[position]) == 0
+          || !isEntryValid(position, batch.fromTimesMs[flow])) {
+        exceptions[remainingCount++] = position;
+      } else if (pinnedSwitches[flow] != node) {
+        predictedPositions[predictedCount++] = position;
+      } else if (!selectPinnedMember(position, batch.pinnedLinks[flow])) {
+        exceptions[remainingCount++] = position;
+      }
+    }
+    predictRanks(batch, paths, predictedCount);
+    for (int index = 0; index < predictions.size; index++) {
+      int position = predictedPositions[index];
+      int rank = predictions.ranks[index];
+      if (rank >= 0 && rank < FlatTables.getOpaqueGroupSize(selectedMembers[position])) {
+        selectedMembers[position] = members[memberIndexes[position] + 1 + rank];
+      } else {
+        exceptions[remainingCount++] = position;
+      }
+    }
+    return remainingCount;
+  }
+
+  private void predictRanks(FlowBatch batch, PathColumns paths, int count) {
+    for (int index = 0; index < count; index++) {
+      int flow = activeFlows[predictedPositions[index]];
+      ingressIfindexes[index] =
+          findIngressLink(
+              batch, paths, flow, paths.getHopCount(flow), nodes[predictedPositions[index]]);
+    }
+    for (int index = 0; index < count; index++) {
+      ingressIfindexes[index] = getIngressIfindex(ingressIfindexes[index]);
+    }
+    boolean isAck = paths.equals(batch.getAckPaths());
+    predictions.size = 0;
+    for (int index = 0; index < count; index++) {
+      int position = predictedPositions[index];
+      predictions.addSelection(
+          nodes[position],
+          FlatTables.getHop(selectedMembers[position]),
+          batch.createHashInput(activeFlows[position], isAck, ingressIfindexes[index]));
+    }
+    view.getPredictor().predictRanks(predictions);
+  }
+
+  private boolean selectPinnedMember(int position, int pinnedLink) {
+    for (int offset = FlatTables.getOpaqueGroupSize(selectedMembers[position]);
+        offset > 0;
+        offset--) {
+      long member = trustedTables.members()[memberIndexes[position] + offset];
+      if (FlatTables.getHop(member) == pinnedLink) {
+        selectedMembers[position] = member;
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void resolveExceptions(FlowBatch batch, PathColumns paths, int exceptionCount) {
     for (int index = 0; index < exceptionCount; index++) {
       int position = exceptions[index];
@@ -432,7 +510,8 @@ final class PathWalker {
   }
 
   private boolean isMemberValid(int position, long fromMs) {
-    if (entries[position] == FlatTables.UNRESOLVED) {
+    if (entries[position] == FlatTables.UNRESOLVED
+        || FlatTables.getOpaqueGroupSize(selectedMembers[position]) > 0) {
       return false;
     }
     if (frontiers != null && frontiers.ownsMember(memberIndexes[position])) {
@@ -440,8 +519,20 @@ final class PathWalker {
       return selectedMembers[position] != FlatTables.EMPTY_MEMBER
           && frontiers.isMemberValid(memberIndexes[position], fromMs);
     }
-    DeviceTable table = tables[nodes[position]];
-    return fromMs >= (entries[position] < 0 ? table.lastChangeMs : table.firstRouteMs);
+    return isEntryValid(position, fromMs);
+  }
+
+  /**
+   * Returns whether the entry of a switch is resolved, and holds for a span that starts at {@code
+   * fromMs}.
+   */
+  private boolean isEntryValid(int position, long fromMs) {
+    if (entries[position] > 0) {
+      return earlyMasks[activeFlows[position]] == 0
+          || fromMs >= tables[nodes[position]].firstRouteMs;
+    }
+    return entries[position] != FlatTables.UNRESOLVED
+        && fromMs >= tables[nodes[position]].lastChangeMs;
   }
 
   private void appendDownlinks(int flowCount, PathColumns paths, int[] destinations) {
@@ -587,20 +678,29 @@ final class PathWalker {
   /** Returns the input from which {@code device} selects hop {@code hopIndex} of a path. */
   private HashInput createHashInput(
       FlowBatch batch, PathColumns paths, int flow, int hopIndex, int device) {
+    return batch.createHashInput(
+        flow,
+        paths.equals(batch.getAckPaths()),
+        getIngressIfindex(findIngressLink(batch, paths, flow, hopIndex, device)));
+  }
+
+  private int getIngressIfindex(int ingressLink) {
+    return ingressLink == Topology.NONE ? 0 : topology.getTargetIfindex(ingressLink);
+  }
+
+  /** Returns the cable by which the flow enters {@code device}, or NONE if it is unknown. */
+  private int findIngressLink(
+      FlowBatch batch, PathColumns paths, int flow, int hopIndex, int device) {
     boolean isAck = paths.equals(batch.getAckPaths());
     int ingressLink = paths.getHop(flow, hopIndex - 1);
-    if (hopIndex == 1
-        && hasCableChoices
-        && topology.getPortCount(batch.getSources(isAck).hosts[flow]) > 1) {
+    if (hopIndex == 1 && topology.isMultihomedLink(ingressLink >> 1)) {
       ingressLink = isAck ? Topology.NONE : batch.ingressCables[flow];
     }
     boolean isKnown =
         ingressLink != Topology.NONE
             && !bundles.isBundle(ingressLink)
-            && topology.getTargetDevice(ingressLink) == device;
-    return batch
-        .createHashInput(flow, isKnown ? topology.getTargetIfindex(ingressLink) : 0)
-        .swapFields(isAck, isAck);
+            && (!hasCableChoices || topology.getTargetDevice(ingressLink) == device);
+    return isKnown ? ingressLink : Topology.NONE;
   }
 
   private Frontiers getFrontiers() {
