@@ -246,7 +246,9 @@ final class AttributionInputs {
     Vote vote = episode.getSiblings().countVotes(end);
     Vote peers = SlowTiers.countVotes(candidate, end, true, topology);
     String name = topology.getDeviceName(device);
-    if (peers.hasHealthyMinority() && !topology.isHostLink(link)) {
+    if ((peers.hasHealthyMinority()
+            || candidate.getLocation().cables.hasHealthySiblingAt(device, topology))
+        && !topology.isHostLink(link)) {
       return;
     }
     if (vote.slowCount() > 0 || vote.isMostlySlow()) {

@@ -11,6 +11,7 @@ import io.waveline.detector.rounds.CableStatistic;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
+import io.waveline.fabric.Topology;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
@@ -125,6 +126,21 @@ public final class CableComparison {
     return findTiedLinks().findAny().isPresent()
         && sums.sumCounts(0, TESTED) > 0
         && sums.sumCounts(1, TESTED) > 0;
+  }
+
+  /**
+   * Returns whether the cable is isolated, and a sibling also ends at switch {@code device}, which
+   * is then healthy.
+   */
+  public boolean hasHealthySiblingAt(int device, Topology topology) {
+    return isIsolated()
+        && Arrays.stream(sums.links)
+                .filter(
+                    link ->
+                        topology.getSourceDevice(2 * link) == device
+                            || topology.getTargetDevice(2 * link) == device)
+                .count()
+            > 1;
   }
 
   /** Returns whether the fault is on a sibling, whose replies may slow this cable's flows too. */
