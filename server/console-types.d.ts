@@ -34,6 +34,8 @@ interface FeedEvent {
   offset: number;
   published_ms: number;
   locations?: Link[];
+  precision?: { at_40_faults: number; at_150_faults: number };
+  group?: number;
 }
 interface AlarmEvent extends FeedEvent {
   caveat?: string;
@@ -52,6 +54,7 @@ interface AdvisoryEvent extends FeedEvent {
 interface Monitoring {
   status: "ok" | "degraded" | "none";
   stale: boolean;
+  window_start_ms?: number;
   monitored_share: number;
   link_count: number;
   monitored_link_count: number;
@@ -80,6 +83,7 @@ interface Analyzer {
 interface ClusterStatus {
   monitoring: Monitoring;
   cluster_id: string;
+  has_topology: boolean;
   node_id: number;
   leader_id?: number;
   majority_size: number;
@@ -169,10 +173,50 @@ interface LinkWithHealth extends Link {
 interface Device {
   name: string;
   addresses?: string[];
+  tier: number;
   role: string;
   region: string;
   address?: string;
   health: Health;
+}
+interface PathLink extends Health {
+  link: string;
+  hop: number;
+  from: LinkEnd;
+  to: LinkEnd;
+  forward_share: number;
+  reverse_share: number;
+}
+interface PathReport {
+  conclusion: "fault" | "no_route" | "possible_fault" | "congestion" | "unknown" | "no_fault";
+  summary: string;
+  paths: { source: string; destination: string; time_ms: number; links: PathLink[] };
+  nearby_events: (AlarmEvent | AdvisoryEvent)[];
+}
+interface Pod {
+  name: string;
+  region: string;
+  core: boolean;
+  switches: Device[];
+}
+interface PodSummary extends Omit<Pod, "switches"> {
+  link_count: number;
+  monitored_link_count: number;
+  alarm_count: number;
+  advisory_count: number;
+}
+interface EventGroup {
+  scope: "device" | "region_pair" | "pod" | "region" | "none";
+  name: string;
+}
+interface Overview {
+  pods: PodSummary[];
+  groups: EventGroup[];
+  alarms: AlarmEvent[];
+  advisories: AdvisoryEvent[];
+  maintenance: Maintenance[];
+  alarm_event_count: number;
+  advisory_event_count: number;
 }
 interface SampleFlow {
   source: string;
@@ -203,6 +247,7 @@ interface LinkStatus {
   open_advisories: AdvisoryEvent[];
   drain_reason: string;
   detectable_loss?: number;
+  evidence_expired: boolean;
   open_alarm?: AlarmEvent;
   routed?: boolean;
   safe_to_drain?: boolean;

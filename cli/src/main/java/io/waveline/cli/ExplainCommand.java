@@ -216,12 +216,14 @@ final class ExplainCommand implements Callable<Integer> {
       return "no window has been published";
     }
     String reason =
-        (status.window().status() == WindowLine.Status.INCOMPLETE
-                || status.window().recordCount() == 0)
-            ? "this window lacks the flow records to judge the link"
-            : (status.openAlarm() == null && status.openAdvisories().isEmpty())
-                ? "not among the links with evidence of a fault"
-                : "this window keeps details only for the links with the most evidence";
+        status.evidenceExpired()
+            ? "a window's evidence is kept for an hour"
+            : (status.window().status() == WindowLine.Status.INCOMPLETE
+                    || status.window().recordCount() == 0)
+                ? "this window lacks the flow records to judge the link"
+                : (status.openAlarm() == null && status.openAdvisories().isEmpty())
+                    ? "not among the links with evidence of a fault"
+                    : "this window keeps details only for the links with the most evidence";
     return status.openAlarm() == null
         ? reason
         : reason + "; --alarm " + status.openAlarm().sequence() + " shows the alarm's evidence";

@@ -225,7 +225,7 @@ public final class TestCluster implements AutoCloseable {
     commitWindow(windowIndex, Details.NONE, List.of(change));
   }
 
-  private void commitWindow(
+  void commitWindow(
       int windowIndex, Details details, List<AdvisoryChange> advisories, AlarmChange... changes)
       throws Exception {
     long startMs = firstWindowMs + windowIndex * Windows.LENGTH_MS;

@@ -44,6 +44,7 @@ public final class LinkEndpoints {
    *     none, or no recent estimate
    * @param window the window of {@code explanation}
    * @param explanation absent unless the link is among those with the most evidence
+   * @param evidenceExpired whether the window is too old to have explanations
    */
   public record LinkStatus(
       LinkView link,
@@ -54,7 +55,8 @@ public final class LinkEndpoints {
       String drainReason,
       @Nullable Double detectableLoss,
       @Nullable WindowLine window,
-      @Nullable LinkExplanation explanation) {}
+      @Nullable LinkExplanation explanation,
+      boolean evidenceExpired) {}
 
   LinkEndpoints(NodeAccess node) {
     this.node = node;
@@ -180,7 +182,8 @@ public final class LinkEndpoints {
             drain.reason,
             LinkLosses.findDetectableLoss(node, snapshot, id).orElse(null),
             snapshot.recentWindows().stream().findFirst().orElse(null),
-            findExplanation(fabric.findWholeVerdict(), id).orElse(null)));
+            findExplanation(fabric.findWholeVerdict(), id).orElse(null),
+            snapshot.verdict() != null && fabric.findWholeVerdict() == null));
   }
 
   private record DrainStatus(@Nullable Boolean isSafe, String reason) {}

@@ -16,7 +16,8 @@ import java.util.TreeMap;
 final class EventGroups {
   private static final Comparator<FeedEvent> BY_RANK =
       Comparator.comparingInt(Precision::rankEvent)
-          .thenComparingLong(event -> -event.evidence().outlierFlows());
+          .thenComparingLong(event -> -event.evidence().outlierFlows())
+          .thenComparingLong(event -> -event.window().startMs());
 
   private final Topology topology;
   private final Pods pods;

@@ -17,6 +17,7 @@ import {
 import { formatEvidence, formatPercent } from "./format.js";
 import { describeEnd, formatRegions } from "./links.js";
 import { createPagedTable } from "./tables.js";
+import { addSelectedTime, getSelectedMs } from "./time.js";
 
 /** The other event of an advisory is searched for within this many offsets. */
 const SEARCH_DISTANCE = 500;
@@ -27,7 +28,7 @@ export async function renderAdvisory(parameters) {
   /** @type {[AdvisoryEvent[], AdvisoryEvent[]]} */
   const [nearby, openAdvisories] = await Promise.all([
     getJsonLines(`advisories?after=${offset - SEARCH_DISTANCE}&limit=${2 * SEARCH_DISTANCE}`),
-    getJsonLines("advisories/open"),
+    getJsonLines(addSelectedTime("advisories/open")),
   ]);
   const id = nearby.find((event) => event.offset === offset)?.id;
   const events = nearby.filter((event) => id !== undefined && event.id === id);
@@ -37,11 +38,16 @@ export async function renderAdvisory(parameters) {
     : [];
   if (advisory === undefined) throw new ApiError(404, `the advisory feed has no offset ${offset}`);
   const isOpen = openAdvisories.some((event) => event.id === id);
+  const isLater = advisory.window.start_ms > (getSelectedMs() ?? Number.POSITIVE_INFINITY);
   const cause = ADVISORY_CAUSES[advisory.cause];
   return [
     createElement("h1", {}, `Advisory ${id}`),
     createFigures([
-      ["State", isOpen ? "Open" : "Superseded", isOpen ? "warning" : "muted"],
+      [
+        "State",
+        isOpen ? "Open" : isLater ? "Not raised yet" : "Superseded",
+        isOpen ? "warning" : "muted",
+      ],
       ["At fault", cause.name, ""],
       ["Symptom", formatSymptom(advisory), ""],
       ["Since", formatOnset(advisory), ""],

@@ -18,6 +18,12 @@ const PADDING = { wide: 82, narrow: 42 };
  * @property {string} [url]
  */
 
+/** @type {() => number} */
+export function getSectionWidth() {
+  const pageWidth = document.querySelector("main")?.clientWidth ?? innerWidth;
+  return Math.max(200, pageWidth - (pageWidth < 700 ? PADDING.narrow : PADDING.wide));
+}
+
 /**
  * Draws one bar for each window, and a line on the same scale or from 0 to 100%. One unit is one
  * pixel, so a narrow screen shows fewer windows at the same text size.
@@ -26,8 +32,7 @@ const PADDING = { wide: 82, narrow: 42 };
  * @returns {HTMLElement}
  */
 export function createChart(allPoints, { legend, isLineRatio }) {
-  const pageWidth = document.querySelector("main")?.clientWidth ?? innerWidth;
-  const width = Math.max(200, pageWidth - (pageWidth < 700 ? PADDING.narrow : PADDING.wide));
+  const width = getSectionWidth();
   const right = width - (isLineRatio ? MARGIN.right : 0);
   const points = allPoints.slice(-Math.floor((right - MARGIN.left) / MIN_SLOT_WIDTH));
   const [first, last] = [points.at(0), points.at(-1)];

@@ -1,5 +1,7 @@
 // Every element is built here, without parsing HTML, so names from input files stay text.
 
+import { getTimeParameter } from "./time.js";
+
 /** @type {(content: Content) => (Node | string)[]} */
 const flattenContent = (content) =>
   Array.isArray(content) ? content.flatMap(flattenContent) : [content];
@@ -66,18 +68,23 @@ export const REFRESH_EVENT = "refresh";
 /** @type {() => void} */
 export const requestRefresh = () => void dispatchEvent(new Event(REFRESH_EVENT));
 
-/** @type {(page: string, parameters: Record<string, string>) => string} */
-export const getPageUrl = (page, parameters) => `#/${page}?${new URLSearchParams(parameters)}`;
+/**
+ * The page keeps the selected time, unless `parameters` have another.
+ * @type {(page: string, parameters: Record<string, string>) => string}
+ */
+export function getPageUrl(page, parameters) {
+  const time = getTimeParameter();
+  const query = new URLSearchParams(parameters);
+  if (time !== null && !query.has("time_ms")) query.set("time_ms", time);
+  return `#/${page}?${query}`;
+}
 
 /** @type {(id: string, windowMs?: number) => HTMLElement} */
 export const createLinkAnchor = (id, windowMs) =>
   createElement(
     "a",
     {
-      href: getPageUrl(
-        "link",
-        windowMs === undefined ? { id } : { id, window_ms: String(windowMs) },
-      ),
+      href: getPageUrl("link", windowMs === undefined ? { id } : { id, time_ms: String(windowMs) }),
     },
     id,
   );

@@ -1,7 +1,15 @@
-import { createDeviceAnchor, createElement, createText, getPageUrl } from "./elements.js";
+import { getJson } from "./api.js";
+import {
+  createDeviceAnchor,
+  createElement,
+  createNote,
+  createText,
+  getPageUrl,
+} from "./elements.js";
 import { formatEvidence, formatTime } from "./format.js";
 import { describeEnd, formatRegions } from "./links.js";
 import { createPagedTable } from "./tables.js";
+import { getSelectedMs } from "./time.js";
 
 /** @type {Record<string, string>} */
 const SYMPTOMS = {
@@ -41,6 +49,11 @@ export const ADVISORY_CAUSES = {
   },
 };
 
+const PRECISION_FORMAT = new Intl.NumberFormat("en", {
+  style: "percent",
+  maximumSignificantDigits: 2,
+});
+
 export const FEED_HEADER = ["Time", "Subject", "Where", "Event", "Evidence"];
 
 /** @type {(safe: boolean | undefined) => [text: string, tone: Tone]} */
@@ -49,6 +62,20 @@ export const describeDrainSafety = (safe) =>
 
 /** @type {(event: FeedEvent) => string} */
 export const formatSymptom = (event) => SYMPTOMS[event.symptom ?? ""] ?? "Slow flows";
+
+/** @type {(event: FeedEvent) => Content} */
+export const describePrecision = ({ precision }) =>
+  precision === undefined
+    ? createText("muted", "not measured")
+    : [precision.at_40_faults, precision.at_150_faults]
+        .map((share) => PRECISION_FORMAT.format(share))
+        .join(" to ");
+
+/** @type {() => HTMLElement} */
+const createPrecisionNote = () =>
+  createNote(
+    "Certainty is the share of such events that had a link fault in simulations, for a fabric with 40 to 150 faults a week.",
+  );
 
 /** @type {(event: FeedEvent) => string} */
 export const formatOnset = (event) => formatTime(event.onset_ms ?? event.window.start_ms);
@@ -124,22 +151,31 @@ export const createFeedRow = (event) => [
  * @param {(event: E) => Content} createLastCell
  * @returns {Content}
  */
-const createOpenTable = (feed, events, lastHeader, createLastCell) =>
+const createOpenTable = (feed, events, lastHeader, createLastCell) => [
   createPagedTable(
     `open ${feed}`,
-    [feed === "alarms" ? "Link" : "Advisory", "Where", "Region", "Symptom", "Since", lastHeader],
-    events
-      .toSorted((first, second) => second.offset - first.offset)
-      .map((event) => [
-        createEventAnchor(event),
-        describeLocation(event),
-        formatEventRegions(event),
-        formatSymptom(event),
-        formatOnset(event),
-        createLastCell(event),
-      ]),
+    [
+      feed === "alarms" ? "Link" : "Advisory",
+      "Where",
+      "Region",
+      "Symptom",
+      "Since",
+      "Certainty",
+      lastHeader,
+    ],
+    events.map((event) => [
+      createEventAnchor(event),
+      describeLocation(event),
+      formatEventRegions(event),
+      formatSymptom(event),
+      formatOnset(event),
+      describePrecision(event),
+      createLastCell(event),
+    ]),
     `No open ${feed}.`,
-  );
+  ),
+  events.length === 0 ? [] : createPrecisionNote(),
+];
 
 /** @type {(alarm: { safe_to_drain?: boolean, drain_reason?: string }) => Content} */
 export function describeDrainAdvice({ safe_to_drain, drain_reason }) {
@@ -152,6 +188,29 @@ export const createCaveat = (alarm) =>
   alarm?.caveat === undefined
     ? []
     : createElement("p", { class: "warning" }, `Caveat: ${alarm.caveat}`);
+
+/**
+ * An alarm's own drain advice predates later alarms and load, so the latest verdict's replaces it.
+ * @type {(alarms: AlarmEvent[], cluster: ClusterStatus) => Promise<AlarmEvent[]>}
+ */
+export async function replaceDrainAdvice(alarms, cluster) {
+  const obstacle =
+    getSelectedMs() !== undefined
+      ? "Drain advice is given only for the present."
+      : cluster.monitoring.stale
+        ? "No recent window is published."
+        : undefined;
+  /** @type {Verdict | undefined} */
+  const verdict = obstacle || alarms.length === 0 ? undefined : await getJson("windows/latest");
+  return alarms.map((alarm) => {
+    const latest = verdict?.details.links.find(({ link }) => link === alarm.link);
+    return {
+      ...alarm,
+      safe_to_drain: latest?.safe_to_drain,
+      drain_reason: obstacle ?? latest?.drain_reason ?? "See the link's page.",
+    };
+  });
+}
 
 /** @type {(alarms: AlarmEvent[]) => Content} */
 export const createOpenAlarmTable = (alarms) =>

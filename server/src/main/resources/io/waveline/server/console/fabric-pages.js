@@ -1,8 +1,15 @@
 import { getJson, getJsonLines } from "./api.js";
-import { createDeviceAnchor, createElement, createNote, createSection } from "./elements.js";
+import {
+  createDeviceAnchor,
+  createElement,
+  createNote,
+  createSection,
+  getPageUrl,
+} from "./elements.js";
 import { createOpenAdvisoryTable } from "./events.js";
-import { compareHealth, createBadge, createLinkTable, describeHealth } from "./links.js";
+import { compareStates, createBadge, createLinkTable, describeHealth } from "./links.js";
 import { createPagedTable } from "./tables.js";
+import { addSelectedTime } from "./time.js";
 
 const SEARCH_LIMIT = 200;
 
@@ -12,8 +19,8 @@ export async function renderSearch(parameters) {
   const search = new URLSearchParams({ query, limit: String(SEARCH_LIMIT) });
   /** @type {[Device[], LinkWithHealth[]]} */
   const [devices, links] = await Promise.all([
-    getJsonLines(`devices?${search}`),
-    getJsonLines(`links?${search}`),
+    getJsonLines(addSelectedTime(`devices?${search}`)),
+    getJsonLines(addSelectedTime(`links?${search}`)),
   ]);
   /** @type {(matchCount: number) => Content} */
   const describeLimit = (matchCount) =>
@@ -47,8 +54,8 @@ export async function renderSearch(parameters) {
 export async function renderDevice(parameters) {
   /** @type {[Device & { links: LinkWithHealth[] }, AdvisoryEvent[]]} */
   const [device, openAdvisories] = await Promise.all([
-    getJson(`devices/${encodeURIComponent(parameters.get("name") ?? "")}`),
-    getJsonLines("advisories/open?describe=true"),
+    getJson(addSelectedTime(`devices/${encodeURIComponent(parameters.get("name") ?? "")}`)),
+    getJsonLines(addSelectedTime("advisories/open?describe=true")),
   ]);
   const linkIds = new Set(device.links.map((link) => link.id));
   const advisories = openAdvisories.filter(({ links }) => links.some((id) => linkIds.has(id)));
@@ -62,10 +69,34 @@ export async function renderDevice(parameters) {
           .filter(Boolean)
           .join(", "),
       ),
+      createElement(
+        "p",
+        {},
+        createElement(
+          "a",
+          { href: getPageUrl("pod", { name: device.name }) },
+          "Show the switches around it",
+        ),
+        device.role === "host"
+          ? [
+              " · ",
+              createElement(
+                "a",
+                { href: getPageUrl("paths", { source: device.name }) },
+                "Show its paths to another host",
+              ),
+            ]
+          : [],
+      ),
     ),
     advisories.length === 0
       ? []
       : createSection("Open advisories", createOpenAdvisoryTable(advisories)),
-    createSection("Links, worst first", createLinkTable(device.links.toSorted(compareHealth))),
+    createSection(
+      "Links, worst first",
+      createLinkTable(
+        device.links.toSorted((first, second) => compareStates(first.health, second.health)),
+      ),
+    ),
   ];
 }

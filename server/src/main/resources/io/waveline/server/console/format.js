@@ -10,6 +10,13 @@ export const formatCount = (value) => COUNT_FORMAT.format(value);
 /** @type {(value: number) => string} */
 export const formatCompact = (value) => COMPACT_FORMAT.format(value);
 
+/** @type {(count: number, singular: string, plural: string) => string} */
+export const formatPlural = (count, singular, plural) =>
+  `${formatCount(count)} ${count === 1 ? singular : plural}`;
+
+/** For display only: names have no meaning. */
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
 /** @type {(ratio: number) => string} */
 export const formatPercent = (ratio) => `${(100 * ratio).toFixed(1)}%`;
 

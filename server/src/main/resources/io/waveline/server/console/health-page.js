@@ -1,4 +1,4 @@
-import { getJson } from "./api.js";
+import { ApiError, getJson } from "./api.js";
 import {
   createDeviceAnchor,
   createElement,
@@ -10,8 +10,8 @@ import {
   getPageUrl,
 } from "./elements.js";
 import { formatCount, formatDuration, formatMebibytes, formatPercent } from "./format.js";
-
 import { createPagedTable, createTable } from "./tables.js";
+import { addSelectedTime, getSelectedMs } from "./time.js";
 
 /** @type {Record<string, string>} */
 const EXPORTER_PROBLEMS = {
@@ -35,16 +35,18 @@ const EXPORTER_PROBLEMS = {
 export async function renderHealth(_parameters, cluster) {
   /** @type {NodeStatus} */
   const node = await getJson("node");
+  const isPast = getSelectedMs() !== undefined;
+  /** @type {Monitoring} */
+  const monitoring = isPast ? await getJson(addSelectedTime("monitoring")) : cluster.monitoring;
   return [
-    createMonitoring(cluster.monitoring),
-    cluster.monitoring.stale
-      ? createSection(
-          "Exporters",
-          createNote("The exporters' state is unknown, because no recent window is published."),
+    createMonitoring(monitoring),
+    monitoring.stale
+      ? createExporterNote(
+          "The exporters' state is unknown, because no recent window is published.",
         )
-      : createExporterHealth(await getJson("windows/latest")),
+      : await loadExporterHealth(isPast ? String(monitoring.window_start_ms) : "latest"),
     createSection(
-      `Analyzers of cluster ${cluster.cluster_id}`,
+      `Analyzers of cluster ${cluster.cluster_id}${isPast ? ", at present" : ""}`,
       createNote(
         `A majority is ${cluster.majority_size}. Connected senders: ${cluster.senders.length}. This is node ${cluster.node_id}: ${node.pipeline.owned_shard_count} shards, ${formatMebibytes(node.pipeline.buffered_bytes)} buffered, ${formatMebibytes(node.pipeline.stored_segment_bytes)} of segments, ${formatMebibytes(node.blob_bytes)} of history${node.blobs_complete ? "" : " (still copying)"}.`,
       ),
@@ -64,6 +66,19 @@ export async function renderHealth(_parameters, cluster) {
       ),
     ),
   ];
+}
+
+/** @type {(text: string) => HTMLElement} */
+const createExporterNote = (text) => createSection("Exporters", createNote(text));
+
+/** @type {(window: string) => Promise<Content>} */
+async function loadExporterHealth(window) {
+  try {
+    return createExporterHealth(await getJson(`windows/${window}`));
+  } catch (failure) {
+    if (!(failure instanceof ApiError && failure.status === 404)) throw failure;
+    return createExporterNote("The exporters' details are kept for an hour.");
+  }
 }
 
 /** @type {(monitoring: Monitoring) => Content} */
@@ -139,11 +154,11 @@ function createExporterHealth({ exporters, details: { diagnostics } }) {
             "has never exported",
           ]),
         ],
-        "None in the latest window.",
+        "None in this window.",
       ),
     ),
     createHalfSection(
-      "Records of the latest window",
+      "Records of this window",
       diagnostics.warming_up
         ? createElement(
             "p",

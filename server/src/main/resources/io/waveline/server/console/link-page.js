@@ -23,27 +23,32 @@ import { createExplanationDetails, summarizeExplanation } from "./explanation.js
 import { formatCount, formatEvidence, formatTime } from "./format.js";
 import { createBadge, formatPort } from "./links.js";
 import { createPagedTable } from "./tables.js";
+import { addSelectedTime, getSelectedMs } from "./time.js";
 
 /** @type {PageRenderer} */
 export async function renderLink(parameters) {
   const id = parameters.get("id") ?? "";
   const path = `links/${encodeURIComponent(id)}`;
-  const windowMs = parameters.get("window_ms");
-  /** @type {[LinkStatus | undefined, AlarmEvent[]]} */
-  const [status, events] = await Promise.all([
-    loadStatus(path, windowMs),
-    getJsonLines(`${path}/alarms`),
-  ]);
+
+  const status = await loadStatus(path);
+  /** @type {AlarmEvent[]} */
+  const events = await getJsonLines(`${path}/alarms`).catch((failure) => {
+    // A link of a past topology may have been removed without ever having an alarm.
+    if (status === undefined || !isUnknownLink(failure)) throw failure;
+    return [];
+  });
   const selected = events.find((event) => String(event.sequence) === parameters.get("sequence"));
   const latestAnchor = createElement(
     "a",
     { href: getPageUrl("link", { id }) },
-    "Show the latest window",
+    getSelectedMs() === undefined ? "Show the latest window" : "Show the selected window",
   );
   const last = events.at(-1);
   return [
     createElement("h1", {}, `Link ${id} `, status ? createBadge(status.link.health) : []),
-    status ? createState(status, windowMs) : createNote("This link is no longer in the inventory."),
+    status
+      ? createState(status, getSelectedMs())
+      : createNote("This link is not in the inventory of this time."),
     selected
       ? createStoredEvidence(
           selected,
@@ -51,7 +56,7 @@ export async function renderLink(parameters) {
           latestAnchor,
         )
       : status
-        ? createWindowEvidence(status, windowMs, latestAnchor)
+        ? createWindowEvidence(status)
         : [],
     createSection(
       "Alarms of this link",
@@ -61,7 +66,7 @@ export async function renderLink(parameters) {
         events.toReversed().map(createAlarmRow),
         "None.",
       ),
-      last?.type === "raised"
+      last?.type === "raised" && getSelectedMs() === undefined
         ? [
             createSupersedeForm(path, last.sequence),
             createNote(
@@ -74,26 +79,26 @@ export async function renderLink(parameters) {
 }
 
 /**
- * Falls back to the latest window if `windowMs` has expired. Returns nothing for an unknown link.
- * @type {(path: string, windowMs: string | null) => Promise<LinkStatus | undefined>}
+ * Returns nothing for a link that is not in the inventory.
+ * @type {(path: string) => Promise<LinkStatus | undefined>}
  */
-async function loadStatus(path, windowMs) {
+async function loadStatus(path) {
   try {
-    return await getJson(
-      windowMs === null ? path : `${path}?window_ms=${encodeURIComponent(windowMs)}`,
-    );
+    return await getJson(addSelectedTime(path));
   } catch (failure) {
-    if (!(failure instanceof ApiError && failure.status === 404)) throw failure;
-    return windowMs === null ? undefined : loadStatus(path, null);
+    if (!isUnknownLink(failure)) throw failure;
+    return undefined;
   }
 }
 
-/** @type {(status: LinkStatus, windowMs: string | null) => Content} */
-const createState = (status, windowMs) => [
+/** @type {(failure: unknown) => boolean} */
+const isUnknownLink = (failure) =>
+  failure instanceof ApiError && failure.message.startsWith("the topology has no link");
+
+/** @type {(status: LinkStatus, selectedMs: number | undefined) => Content} */
+const createState = (status, selectedMs) => [
   createHalfSection(
-    status.window && String(status.window.start_ms) === windowMs
-      ? `State at ${formatTime(status.window.end_ms)}`
-      : "State now",
+    selectedMs === undefined ? "State now" : `State at ${formatTime(selectedMs)}`,
     createElement("p", {}, status.link.health.reason),
     createCaveat(status.open_alarm),
     createElement("p", {}, "Safe to drain: ", describeDrainAdvice(status)),
@@ -138,21 +143,14 @@ const createStoredEvidence = (alarm, isOpen, latestAnchor) => [
   alarm.explanation ? createExplanationDetails(alarm.explanation) : [],
 ];
 
-/** @type {(status: LinkStatus, windowMs: string | null, latestAnchor: HTMLElement) => Content} */
-function createWindowEvidence(status, windowMs, latestAnchor) {
+/** @type {(status: LinkStatus) => Content} */
+function createWindowEvidence(status) {
   const { window: line, explanation, open_alarm: alarm } = status;
   if (line === undefined) return [];
-  const selection =
-    String(line.start_ms) === windowMs
-      ? latestAnchor
-      : "The requested window's detail has expired; this is the latest.";
   return [
     createSection(
       "Evidence",
-      createNote([
-        `Window ending ${formatTime(line.end_ms)}. `,
-        windowMs === null ? [] : selection,
-      ]),
+      createNote(`Window ending ${formatTime(line.end_ms)}.`),
       explanation
         ? summarizeExplanation(explanation)
         : createElement("p", {}, describeMissingEvidence(status)),
@@ -167,6 +165,8 @@ function describeMissingEvidence(status) {
   if (status.window?.status !== "complete" || status.window.record_count === 0) {
     return "This window lacks the flow records to judge the link.";
   }
+  if (status.evidence_expired)
+    return "A window's evidence is kept for an hour. That of an alarm is kept for good.";
   return status.open_alarm || status.open_advisories.length > 0
     ? "This window keeps details only for the links with the most evidence."
     : "The detector has no notable evidence about this link.";

@@ -6,7 +6,7 @@ import { createPagedTable } from "./tables.js";
  * In order of precedence.
  * @type {Record<Health["state"], Tone>}
  */
-const STATE_TONES = {
+export const STATE_TONES = {
   alarm: "bad",
   advisory: "warning",
   silent: "bad",
@@ -18,10 +18,9 @@ const STATE_TONES = {
   healthy: "good",
 };
 
-/** @type {(first: LinkWithHealth, second: LinkWithHealth) => number} */
-export const compareHealth = (first, second) =>
-  Object.keys(STATE_TONES).indexOf(first.health.state) -
-  Object.keys(STATE_TONES).indexOf(second.health.state);
+/** @type {(first: Health, second: Health) => number} */
+export const compareStates = (first, second) =>
+  Object.keys(STATE_TONES).indexOf(first.state) - Object.keys(STATE_TONES).indexOf(second.state);
 
 /** @type {(health: Health) => HTMLElement} */
 export const createBadge = ({ state }) =>

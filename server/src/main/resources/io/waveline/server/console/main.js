@@ -2,8 +2,10 @@ import { renderAdvisory } from "./advisory-page.js";
 import { describeFailure, getJson } from "./api.js";
 import { patchChildren } from "./dom-patch.js";
 import { createElement, getPageUrl, REFRESH_EVENT } from "./elements.js";
+import { renderPod } from "./fabric-map.js";
 import { renderDevice, renderSearch } from "./fabric-pages.js";
 import { formatAge, formatClock } from "./format.js";
+import { renderGroup } from "./groups.js";
 import { renderHealth } from "./health-page.js";
 import { renderLink } from "./link-page.js";
 import {
@@ -13,7 +15,10 @@ import {
   showMonitoring,
 } from "./outage.js";
 import { renderOverview } from "./overview-page.js";
+import { renderPaths } from "./paths-page.js";
 import { resetPaging } from "./tables.js";
+import { parseLocation } from "./time.js";
+import { resetTimeControl, showSelectedTime } from "./time-control.js";
 
 const REFRESH_PERIOD_MS = 5000;
 
@@ -22,6 +27,9 @@ const PAGES = new Map([
   ["/link", renderLink],
   ["/advisory", renderAdvisory],
   ["/device", renderDevice],
+  ["/paths", renderPaths],
+  ["/group", renderGroup],
+  ["/pod", renderPod],
   ["/search", renderSearch],
   ["/health", renderHealth],
 ]);
@@ -45,7 +53,7 @@ async function renderPage() {
   const renderId = ++latestRenderId;
   clearTimeout(refreshTimer);
   const hash = location.hash;
-  const [path = "", query = ""] = hash.slice(1).split("?");
+  const [path, parameters] = parseLocation();
   /** @type {Content | undefined} */
   let content;
   let error = "";
@@ -56,8 +64,11 @@ async function renderPage() {
     cluster = /** @type {ClusterStatus} */ (
       await getJson("cluster").finally(() => analyzersLoaded)
     );
-    if (renderId === latestRenderId) showMonitoring(cluster);
-    content = await (PAGES.get(path) ?? renderOverview)(new URLSearchParams(query), cluster);
+    if (renderId === latestRenderId) {
+      showMonitoring(cluster);
+      showSelectedTime(cluster);
+    }
+    content = await (PAGES.get(path) ?? renderOverview)(parameters, cluster);
   } catch (failure) {
     error = describeFailure(failure);
     if (renderId === latestRenderId && !cluster && isAnalyzerDown(failure)) showAnalyzerOutage();
@@ -88,9 +99,11 @@ searchForm.addEventListener("submit", (event) => {
 });
 addEventListener("hashchange", () => {
   resetPaging();
+  resetTimeControl();
   renderPage();
 });
 addEventListener(REFRESH_EVENT, renderPage);
 // Browsers slow the timers of a hidden tab.
 document.addEventListener("visibilitychange", () => document.hidden || renderPage());
+resetTimeControl();
 await renderPage();

@@ -14,7 +14,9 @@ import {
   createOpenAdvisoryTable,
   createOpenAlarmTable,
   FEED_HEADER,
+  replaceDrainAdvice,
 } from "./events.js";
+import { createFabricMap } from "./fabric-map.js";
 import { createFindingTable, listCongestion, listSuspects } from "./findings.js";
 import {
   formatAge,
@@ -24,37 +26,52 @@ import {
   formatPercent,
   formatTime,
 } from "./format.js";
+import { createGroupSection } from "./groups.js";
 import { createMaintenanceSection } from "./maintenance.js";
 import { createPager, createTable, getFirstRowIndex, PAGE_SIZE } from "./tables.js";
+import { addSelectedTime, getSelectedMs } from "./time.js";
 
 const WINDOW_MS = 5000;
 const TIMELINE_WINDOW_COUNT = 240;
 const FINDING_WINDOW_COUNT = 60;
 const MAX_LAG_MS = 30_000;
 
+/** @type {Overview} */
+const EMPTY_OVERVIEW = {
+  pods: [],
+  groups: [],
+  alarms: [],
+  advisories: [],
+  maintenance: [],
+  alarm_event_count: 0,
+  advisory_event_count: 0,
+};
+
 /** @type {PageRenderer} */
-export async function renderOverview(parameters, cluster) {
-  const selectedMs = parameters.get("window_ms");
-  const lastMs = Number(selectedMs ?? cluster.last_window?.start_ms ?? 0);
-  /** @type {[WindowLine[], AlarmEvent[], AdvisoryEvent[], AlarmEvent[], AdvisoryEvent[]]} */
-  const [loaded, openAlarms, openAdvisories, events, advisoryEvents] = await Promise.all([
+export async function renderOverview(_parameters, cluster) {
+  const selectedMs = getSelectedMs() ?? null;
+  const lastMs = selectedMs ?? cluster.last_window?.start_ms ?? 0;
+  /** @type {[WindowLine[], Overview]} */
+  const [loaded, overview] = await Promise.all([
     getJsonLines(
-      `windows?limit=${TIMELINE_WINDOW_COUNT}&from_ms=${lastMs - (TIMELINE_WINDOW_COUNT - 1) * WINDOW_MS}`,
+      `windows?limit=${TIMELINE_WINDOW_COUNT}&from_ms=${lastMs - TIMELINE_WINDOW_COUNT * WINDOW_MS + 1}`,
     ),
-    selectedMs === null ? loadOpenAlarms(cluster.monitoring.stale) : loadPastAlarms(lastMs),
-    getJsonLines(
-      `advisories/open?describe=true${selectedMs === null ? "" : `&window_ms=${lastMs}`}`,
-    ),
-    loadFeedPage("alarms", cluster.alarm_event_count),
-    loadFeedPage("advisories", cluster.advisory_event_count),
+    cluster.has_topology ? getJson(addSelectedTime("overview")) : EMPTY_OVERVIEW,
   ]);
+  /** @type {[AlarmEvent[], AlarmEvent[], AdvisoryEvent[]]} */
+  const [openAlarms, events, advisoryEvents] = await Promise.all([
+    replaceDrainAdvice(overview.alarms, cluster),
+    loadFeedPage("alarms", overview.alarm_event_count),
+    loadFeedPage("advisories", overview.advisory_event_count),
+  ]);
+  const openAdvisories = overview.advisories;
+  const timeSuffix = selectedMs === null ? "" : ` at ${formatTime(selectedMs)}`;
   const windows = loaded.filter((line) => line.start_ms <= lastMs);
   const latestFirst = windows.slice(-FINDING_WINDOW_COUNT).reverse();
   const period =
     selectedMs === null && !(cluster.monitoring.stale && cluster.last_window)
       ? "in the last 5 minutes"
-      : `in the 5 minutes up to ${formatTime(lastMs + WINDOW_MS)}`;
-  const timeSuffix = selectedMs === null ? "" : ` at ${formatTime(lastMs + WINDOW_MS)}`;
+      : `in the 5 minutes up to ${formatTime(selectedMs ?? lastMs + WINDOW_MS)}`;
   const reportedLinks = new Set([
     ...openAlarms.map((alarm) => alarm.link),
     ...openAdvisories.flatMap((advisory) => advisory.links),
@@ -67,7 +84,9 @@ export async function renderOverview(parameters, cluster) {
   return [
     selectedMs === null
       ? createSummary(cluster, openAlarms.length, openAdvisories.length)
-      : createPastHeading(lastMs),
+      : createElement("h1", {}, `Overview${timeSuffix}`),
+    createSection("Fabric", createFabricMap(overview.pods)),
+    createGroupSection(overview),
     createSection(`Open alarms${timeSuffix}`, createOpenAlarmTable(openAlarms)),
     cluster.muted_links.length === 0 || selectedMs !== null
       ? []
@@ -85,57 +104,18 @@ export async function renderOverview(parameters, cluster) {
           ),
         ),
     createSection(`Open advisories${timeSuffix}`, createOpenAdvisoryTable(openAdvisories)),
-    selectedMs === null ? createMaintenanceSection(cluster.maintenance) : [],
+    createMaintenanceSection(overview.maintenance),
     createSection("Windows", createTimeline(windows, [...events, ...openAlarms])),
     createHalfSection(`Suspects ${period}`, suspectTable),
     createHalfSection(`Congestion ${period}`, congestionTable),
-    createFeedSection("Alarm history", "alarms", events, cluster.alarm_event_count),
+    createFeedSection("Alarm history", "alarms", events, overview.alarm_event_count),
     createFeedSection(
       "Advisory history",
       "advisories",
       advisoryEvents,
-      cluster.advisory_event_count,
+      overview.advisory_event_count,
     ),
   ];
-}
-
-/** @type {(windowMs: number) => Content} */
-const createPastHeading = (windowMs) => [
-  createElement("h1", {}, `Overview at ${formatTime(windowMs + WINDOW_MS)}`),
-  createNote(["This is a past window. ", createElement("a", { href: "#/" }, "Show the latest")]),
-];
-
-/** @type {(windowMs: number) => Promise<AlarmEvent[]>} */
-async function loadPastAlarms(windowMs) {
-  /** @type {AlarmEvent[]} */
-  const alarms = await getJsonLines(`alarms/open?describe=true&window_ms=${windowMs}`);
-  return alarms.map((alarm) => ({
-    ...alarm,
-    safe_to_drain: undefined,
-    drain_reason: "Drain advice is given only for the present.",
-  }));
-}
-
-/**
- * An alarm's own drain advice predates later alarms and load, so the latest verdict's replaces it.
- * @type {(isStale: boolean) => Promise<AlarmEvent[]>}
- */
-async function loadOpenAlarms(isStale) {
-  /** @type {AlarmEvent[]} */
-  const alarms = await getJsonLines("alarms/open?describe=true");
-  if (alarms.length === 0) return [];
-  /** @type {Verdict} */
-  const { details } = await getJson("windows/latest");
-  return alarms.map((alarm) => {
-    const latest = details.links.find(({ link }) => link === alarm.link);
-    return {
-      ...alarm,
-      safe_to_drain: isStale ? undefined : latest?.safe_to_drain,
-      drain_reason: isStale
-        ? "No recent window is published."
-        : (latest?.drain_reason ?? "See the link's page."),
-    };
-  });
 }
 
 /**
@@ -212,7 +192,7 @@ function createTimeline(windows, events) {
       lineValue: line.coverage,
       tone: raisedMs.has(line.start_ms) ? "bad" : line.status === "complete" ? "" : "warning",
       tooltip: `${formatClock(line.start_ms)}: ${formatCount(line.record_count)} records, ${line.status}, coverage ${formatPercent(line.coverage)}`,
-      url: getPageUrl("", { window_ms: String(line.start_ms) }),
+      url: getPageUrl("", { time_ms: String(line.start_ms) }),
     })),
     {
       isLineRatio: true,

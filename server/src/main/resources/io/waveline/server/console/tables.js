@@ -35,19 +35,19 @@ export function createTable(header, rows, emptyText) {
   );
 }
 
-/** @type {(tableId: string, rowCount: number) => number} */
-export function getFirstRowIndex(tableId, rowCount) {
-  const lastPageIndex = Math.ceil(rowCount / PAGE_SIZE) - 1;
+/** @type {(tableId: string, rowCount: number, pageSize?: number) => number} */
+export function getFirstRowIndex(tableId, rowCount, pageSize = PAGE_SIZE) {
+  const lastPageIndex = Math.ceil(rowCount / pageSize) - 1;
   const pageIndex = Math.max(0, Math.min(pageIndexByTable.get(tableId) ?? 0, lastPageIndex));
   pageIndexByTable.set(tableId, pageIndex);
-  return pageIndex * PAGE_SIZE;
+  return pageIndex * pageSize;
 }
 
-/** @type {(tableId: string, rowCount: number) => Content} */
-export function createPager(tableId, rowCount) {
-  if (rowCount <= PAGE_SIZE) return [];
-  const start = getFirstRowIndex(tableId, rowCount);
-  const end = Math.min(rowCount, start + PAGE_SIZE);
+/** @type {(tableId: string, rowCount: number, pageSize?: number) => Content} */
+export function createPager(tableId, rowCount, pageSize = PAGE_SIZE) {
+  if (rowCount <= pageSize) return [];
+  const start = getFirstRowIndex(tableId, rowCount, pageSize);
+  const end = Math.min(rowCount, start + pageSize);
   /** @type {(label: string, step: number, isDisabled: boolean) => HTMLElement} */
   const createButton = (label, step, isDisabled) => {
     const button = createElement(
@@ -74,11 +74,11 @@ export function createPager(tableId, rowCount) {
   );
 }
 
-/** @type {(tableId: string, header: string[], rows: Row[], emptyText: string) => Content} */
-export function createPagedTable(tableId, header, rows, emptyText) {
-  const start = getFirstRowIndex(tableId, rows.length);
+/** @type {(tableId: string, header: string[], rows: Row[], emptyText: string, pageSize?: number) => Content} */
+export function createPagedTable(tableId, header, rows, emptyText, pageSize = PAGE_SIZE) {
+  const start = getFirstRowIndex(tableId, rows.length, pageSize);
   return [
-    createTable(header, rows.slice(start, start + PAGE_SIZE), emptyText),
-    createPager(tableId, rows.length),
+    createTable(header, rows.slice(start, start + pageSize), emptyText),
+    createPager(tableId, rows.length, pageSize),
   ];
 }

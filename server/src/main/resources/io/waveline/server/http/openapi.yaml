@@ -156,6 +156,7 @@ paths:
                   routed: {type: boolean, description: Whether routes forward over the link in the latest window.}
                   safe_to_drain: {type: boolean, description: "Given the latest routes, loads, alarms and advisories. Absent if the routes or loads are unknown."}
                   drain_reason: {type: string}
+                  evidence_expired: {type: boolean, description: Whether the window is too old to have an explanation.}
                   detectable_loss: {type: number, description: "The smallest loss in either direction that would be named within 120 s. Absent if none up to 0.2 would be, or without a recent estimate."}
                   open_advisories: {type: array, items: {$ref: "#/components/schemas/AdvisoryEvent"}}
                   window: {$ref: "#/components/schemas/Window"}

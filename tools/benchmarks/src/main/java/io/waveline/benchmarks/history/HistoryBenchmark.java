@@ -5,6 +5,7 @@ import io.waveline.cluster.state.Command;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Windows;
+import io.waveline.detector.step.IdleWindows;
 import io.waveline.protocol.client.ClusterClient;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.config.NodeSettings;
@@ -12,8 +13,11 @@ import io.waveline.server.local.ClusterDirectory;
 import io.waveline.server.node.NodeServer;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.AlarmReason;
+import io.waveline.window.verdict.Details;
 import io.waveline.window.verdict.Evidence;
+import io.waveline.window.verdict.ExporterReport;
 import io.waveline.window.verdict.Findings;
+import io.waveline.window.verdict.Verdict;
 import io.waveline.window.verdict.WindowLine;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -34,7 +38,15 @@ public final class HistoryBenchmark {
   private static final int ALARMED_LINK_COUNT = 2_000;
   private static final int QUERY_COUNT = 21;
   private static final long FIRST_WINDOW_MS = 1_799_000_000_000L;
-  private static final byte[] CHECKPOINT = Compression.compress(new byte[0]);
+  static final byte[] CHECKPOINT = Compression.compress(new byte[0]);
+  private static final byte[] VERDICT =
+      new Verdict(
+              IdleWindows.createLine(FIRST_WINDOW_MS),
+              List.of(),
+              List.of(),
+              Details.NONE,
+              new ExporterReport(0, 0, 0, 0, List.of(), 0, List.of(), 0, List.of(), List.of()))
+          .encode();
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -64,6 +76,7 @@ public final class HistoryBenchmark {
       int firstIndex = batchStart;
       node.commit(
           (analyzer, callback) -> {
+            analyzer.getBlobs().replicate(List.of(VERDICT), _ -> {}, _ -> {});
             for (int offset = 1; offset < WINDOWS_PER_BATCH; offset++) {
               analyzer
                   .getStateLog()
@@ -114,7 +127,7 @@ public final class HistoryBenchmark {
         windowIndex % WINDOWS_PER_ALARM_EVENT == 0 ? List.of(change) : List.of(),
         List.of(),
         ContentHash.of(CHECKPOINT),
-        digest,
+        ContentHash.of(VERDICT),
         digest,
         startMs);
   }
@@ -130,7 +143,7 @@ public final class HistoryBenchmark {
     timeQuery(client, "one link's events", 6, index -> "links/L" + index + "/alarms");
   }
 
-  private static void timeQuery(
+  static void timeQuery(
       ClusterClient client,
       String name,
       long expectedLineCount,
@@ -157,7 +170,7 @@ public final class HistoryBenchmark {
     return FIRST_WINDOW_MS + windowIndex * Windows.LENGTH_MS;
   }
 
-  private static void waitUntil(NodeAccess node, Function<Analyzer, Boolean> condition)
+  static void waitUntil(NodeAccess node, Function<Analyzer, Boolean> condition)
       throws InterruptedException {
     while (!node.query(condition)) {
       Thread.sleep(20);

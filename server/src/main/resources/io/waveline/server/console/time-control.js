@@ -1,0 +1,75 @@
+import { patchChildren } from "./dom-patch.js";
+import { createElement, getPageUrl } from "./elements.js";
+import { formatAge, formatTime } from "./format.js";
+import { getSelectedMs, getTimeUrl } from "./time.js";
+
+const form = /** @type {HTMLFormElement} */ (document.getElementById("time"));
+const input = /** @type {HTMLInputElement} */ (form.elements.namedItem("time"));
+const banner = /** @type {HTMLElement} */ (document.getElementById("past"));
+
+/** @type {Record<string, number>} */
+const UNIT_MS = { s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000 };
+const AGE = /^(\d+)\s*(s|sec|seconds?|m|min|minutes?|h|hours?|d|days?)(?: ago)?$/;
+const TIME =
+  /^(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d:\d\d(?::\d\d(?:\.\d+)?)?) ?(?:UTC|Z|([+-]\d\d:\d\d))?$/;
+
+/** The end of the latest window, which differs from the clock during an outage or a replay. */
+let latestMs = Date.now();
+
+/**
+ * Returns NaN for an invalid text. A time without a date is its latest occurrence.
+ * @type {(text: string) => number}
+ */
+function parseTime(text) {
+  const [, count, unit = ""] = AGE.exec(text) ?? [];
+  if (count) return Date.now() - Number(count) * (UNIT_MS[unit.charAt(0)] ?? 0);
+  if (/^\d{13}$/.test(text)) return Number(text);
+  const [, date, clock, offset = "Z"] = TIME.exec(text) ?? [];
+  const timeMs = Date.parse(`${date ?? formatTime(latestMs).slice(0, 10)}T${clock}${offset}`);
+  return date === undefined && timeMs > Date.now() ? timeMs - 86_400_000 : timeMs;
+}
+
+/** @type {() => void} */
+export function resetTimeControl() {
+  const timeMs = getSelectedMs();
+  input.value = timeMs === undefined ? "" : formatTime(timeMs);
+  input.setCustomValidity("");
+  for (const anchor of document.querySelectorAll("nav a")) {
+    const [page = ""] = (anchor.getAttribute("href") ?? "").slice(2).split("?");
+    anchor.setAttribute("href", getPageUrl(page, {}));
+  }
+}
+
+/**
+ * Adds to the title that the monitoring status has set.
+ * @type {(cluster: ClusterStatus) => void}
+ */
+export function showSelectedTime(cluster) {
+  latestMs = cluster.last_window?.end_ms ?? Date.now();
+  const timeMs = getSelectedMs();
+  banner.hidden = timeMs === undefined;
+  if (timeMs === undefined) return;
+  document.title += ` at ${formatTime(timeMs)}`;
+  patchChildren(banner, [
+    new Text(`Showing ${formatTime(timeMs)}, ${formatAge(Date.now() - timeMs)}. `),
+    createElement("a", { href: getTimeUrl() }, "Show the present"),
+  ]);
+}
+
+input.addEventListener("input", () => input.setCustomValidity(""));
+form.addEventListener("submit", (event) => {
+  event.preventDefault();
+  const timeMs = input.value.trim() === "" ? undefined : parseTime(input.value.trim());
+  if (Number.isNaN(timeMs)) {
+    input.setCustomValidity("Enter an age such as 10m, or a time such as 2027-01-07 15:00 in UTC.");
+    input.reportValidity();
+  } else {
+    location.hash = getTimeUrl(timeMs);
+  }
+});
+for (const button of form.querySelectorAll("button")) {
+  button.addEventListener("click", () => {
+    const timeMs = (getSelectedMs() ?? latestMs) + Number(button.value);
+    location.hash = getTimeUrl(timeMs < latestMs ? timeMs : undefined);
+  });
+}
