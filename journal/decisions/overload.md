@@ -49,7 +49,20 @@ directions, loss in one, or a blackhole.
 | With them, another seed | 10 to 12 s, and 15 to 19 s after we lowered the share | 19: median 77 s. The others took 122, 128 and 132 s | 76 s | 880 and 990 MiB at the end |
 
 Neither run had a false alarm. All three late faults were loss in one direction. Such a fault must outwait a long flow's first record, so a run that sees only its
-beginning is not enough, and it is named near the end of the next. Runs of three windows should shorten that by about 15 s; they were not tried on real processes.
+beginning is not enough, and it is named near the end of the next.
+
+### Shorter runs gain nothing
+
+We then shortened a run until two of them fitted into the deadline (81034e14 and e674244a). Each row is one run of `tools/benchmarks/scripts/measure-overload`, with 21 faults and no false alarm.
+
+| Seed | A window took | Windows in a run | Named within 120 s | The others | Longest delay of a window |
+| --- | --- | --- | --- | --- | --- |
+| 9200001 | 14 to 20 s | Mostly 2 | 19 | 121 and 152 s | 63 s |
+| 9200002 | 8 to 11 s | 4 | 21 | | 83 s |
+| 9200003 | 13 to 16 s | 3 | 19 | 127 s, and never | 79 s |
+
+Two windows end before the 12 s for which a fault in one direction waits. With three, `SkipPatternBenchmark` named 20 of 22 such faults in time, and with four also 20. So the length is four again.
+The fault that was never named takes 120 s without any overload: its link was 37% full instead of the usual 27%, and passed for congested.
 
 ## What went wrong
 

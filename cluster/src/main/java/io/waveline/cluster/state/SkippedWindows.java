@@ -17,31 +17,15 @@ import org.jspecify.annotations.Nullable;
 /** The logged {@link Command.SkipWindows} decisions. A decision precedes its windows' commits. */
 public final class SkippedWindows implements SnapshotPart {
   /**
-   * A run is the consecutive windows that are analyzed after a span. It outlasts an active timeout
-   * of 10 s and the export delay, so that every long flow has a record in it
-   * (journal/decisions/overload.md).
+   * The number of consecutive windows that are analyzed after each span. They outlast an active
+   * timeout of 10 s, so that every long flow has a record in them (journal/decisions/overload.md).
    */
-  private static final int MIN_RUN_WINDOW_COUNT = 3;
-
-  private static final int MAX_RUN_WINDOW_COUNT = 4;
-
-  /**
-   * A fault that starts within a run may be named only at the end of the next. So two runs and the
-   * wait for late records must fit into the 120 s for naming it.
-   */
-  private static final long MAX_RUN_SERVICE_TIME_MS = 50_000;
+  private static final int RUN_WINDOW_COUNT = 4;
 
   /** One decision, with the time that a window took when it was made. */
   public record Decision(SkippedSpan span, long serviceTimeMs) {
     public SkipReason getReason() {
       return serviceTimeMs > Windows.LENGTH_MS ? SkipReason.OVERLOAD : SkipReason.BACKLOG;
-    }
-
-    int getRunWindowCount() {
-      return Math.clamp(
-          MAX_RUN_SERVICE_TIME_MS / Math.max(1, serviceTimeMs),
-          MIN_RUN_WINDOW_COUNT,
-          MAX_RUN_WINDOW_COUNT);
     }
 
     void writeTo(BinaryWriter writer) {
@@ -74,7 +58,7 @@ public final class SkippedWindows implements SnapshotPart {
     Decision latest = getLatestDecision();
     return latest == null
         ? ClusterState.NO_WINDOW
-        : latest.span().endMs() + latest.getRunWindowCount() * Windows.LENGTH_MS;
+        : latest.span().endMs() + RUN_WINDOW_COUNT * Windows.LENGTH_MS;
   }
 
   /** Returns whether the window is in the run after a span that was skipped for overload. */
