@@ -1,5 +1,6 @@
 package io.waveline.coverage;
 
+import org.jspecify.annotations.Nullable;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
@@ -22,7 +23,7 @@ final class CoverageBuilder {
       IpAddress address, int device, long recordCount, long missingRecordCount, long silentMs) {}
 
   /** The sum over one exporter's sources. */
-  private static final class Totals {
+  private static final class Totals { final IpAddress address;
     int device;
     long recordCount;
     long droppedCount;
@@ -34,14 +35,16 @@ final class CoverageBuilder {
     boolean hasConstantSequence;
     boolean hasIrregularSequence;
 
-    boolean hidesLoss() {
+    Totals(IpAddress address) { this.address = address; }
+
+boolean hidesLoss() {
       return hasConstantSequence || hasIrregularSequence;
     }
   }
 
   private final Topology topology;
   private final MaintainedLinks maintained;
-  private final Map<IpAddress, Totals> exporters = new LinkedHashMap<>();
+  
   private final float[] recordCountByDevice;
   private final float[] missingRecordsByDevice;
   private final BitSet seenDevices = new BitSet();
@@ -49,7 +52,11 @@ final class CoverageBuilder {
   private final List<Entry> lossy = new ArrayList<>();
   private final List<Entry> unknown = new ArrayList<>();
   private final InputProblem.Collector problems = new InputProblem.Collector();
-  private long recordCount;
+  
+/** Of the exporter whose sources are being added. */
+private @Nullable Totals totals;
+
+private long recordCount;
   private long maintainedRecordCount;
   private double missingRecords;
   private int reportingCount;
@@ -62,8 +69,9 @@ final class CoverageBuilder {
     missingRecordsByDevice = new float[topology.getSwitchCount()];
   }
 
-  void addSource(ActivityModel model, ExporterObservation observation, double lostRecords) {
-    Totals totals = exporters.computeIfAbsent(model.source.address(), _ -> new Totals());
+  /** The sources of one exporter are added in a row. */
+void addSource(ActivityModel model, ExporterObservation observation, double lostRecords) {
+    if (totals == null || totals.address.compareTo(model.source.address()) != 0) { finishExporter(); totals = new Totals(model.source.address()); }
     totals.device = observation.device;
     totals.recordCount += observation.recordCount;
     totals.droppedCount += observation.droppedSampleCount;
@@ -84,7 +92,7 @@ final class CoverageBuilder {
     }
   }
 
-  private void addExporter(IpAddress address, Totals totals) {
+  private void finishExporter() { if (totals == null) { return; } IpAddress address = totals.address;
     if (maintained.containsDevice(totals.device)) {
       maintainedRecordCount += totals.recordCount;
       recordCountByDevice[totals.device] = (float) totals.recordCount;
@@ -142,7 +150,7 @@ final class CoverageBuilder {
   }
 
   WindowCoverage build() {
-    exporters.forEach(this::addExporter);
+    finishExporter();
     int[] neverSeen =
         IntStream.range(0, topology.getSwitchCount())
             .filter(

@@ -1,5 +1,6 @@
 package io.waveline.coverage;
 
+import io.waveline.common.OrderStatistics;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,8 +104,5 @@ final class HiddenLoss {
     return scores.doubleStream().map(score -> Math.abs(score - median));
   }
 
-  static double findMedian(DoubleStream values) {
-    double[] sorted = values.sorted().toArray();
-    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
-  }
+static double findMedian(DoubleStream values) { return OrderStatistics.selectMedian(values.toArray()); }
 }

@@ -1,5 +1,6 @@
 package io.waveline.coverage;
 
+import io.waveline.common.OrderStatistics;
 import static io.waveline.coverage.ActivityModel.WINDOW_SECONDS;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
@@ -47,8 +48,8 @@ final class PeerGroup {
     double nextRecent = 0;
     double longTerm = 0;
     double nextLongTerm = 0;
-    DoubleArrayList ratios = new DoubleArrayList();
-    DoubleArrayList excesses = new DoubleArrayList();
+    DoubleArrayList ratios = new DoubleArrayList(peers.size());
+    DoubleArrayList excesses = new DoubleArrayList(peers.size());
     for (Peer peer : peers) {
       double volume = peer.observation.getVolume() / getMeanProfile(peer.observation);
       regression.addPeer(peer.model, volume);
@@ -60,12 +61,12 @@ final class PeerGroup {
       nextRecent += peer.model.computeNextRecent(volume);
       longTerm += peer.model.longTermRecords;
       nextLongTerm += peer.model.computeNextLongTerm(volume);
-      recentGrowth = nextRecent / recent;
+      } if (!peers.isEmpty()) { recentGrowth = nextRecent / recent;
       longTermGrowth = nextLongTerm / longTerm;
     }
     if (ratios.size() >= MIN_PEER_COUNT) {
-      baseRatio = HiddenLoss.findMedian(ratios.doubleStream());
-      baseExcess = HiddenLoss.findMedian(excesses.doubleStream());
+      baseRatio = OrderStatistics.selectMedian(ratios.toDoubleArray());
+      baseExcess = OrderStatistics.selectMedian(excesses.toDoubleArray());
     }
   }
 

@@ -41,7 +41,7 @@ final class SeparateCounters {
    */
   private record Position(int nextSequence, int second) {}
 
-  private final SortedMap<Integer, Position> positions = new TreeMap<>();
+  private final TreeMap<Integer, Position> positions = new TreeMap<>();
 
   /** The windows that proved separate counters, less the later ones that fit one counter better. */
   private int evidence;
@@ -132,7 +132,8 @@ final class SeparateCounters {
 
   /** Moves the time origin to the next window's start. */
   void advanceWindow() {
-    positions.replaceAll(
+    if (positions.isEmpty()) { return; }
+positions.replaceAll(
         (_, position) -> new Position(position.nextSequence, position.second - WINDOW_SECONDS));
     positions.values().removeIf(position -> position.second < -TIMEOUT_SECONDS);
   }

@@ -107,7 +107,7 @@ final class StreamModel {
     SequenceRule standardRule = tally.unit.standardRule;
     SeparateCounters.Gaps gaps =
         counters.advanceCounters(
-            tally.counters.values(),
+            tally.counters,
             computeMaxRate(tally, standardRule),
             tally.unit == SequenceUnit.UNTIMED_DATAGRAMS);
     boolean hasSeparateCounters = learnNumbering(tally, gaps);
@@ -201,7 +201,7 @@ final class StreamModel {
       missingUnits += (double) gaps.leadingUnits();
     }
     lastSecond =
-        tally.counters.values().stream().mapToInt(CounterTally::lastSecond).max().orElseThrow();
+        tally.counters.stream().mapToInt(CounterTally::lastSecond).max().orElseThrow();
     if (gaps.leadingUnits() + gaps.innerUnits() > 0) {
       observation.addGap(gaps.leadingUnits() > 0 ? -1 : firstSecond, lastSecond);
       observation.addGapRecords(0, lastSecond, missingUnits * recordsPerUnit);
@@ -409,7 +409,7 @@ final class StreamModel {
     } else {
       model.lastSize = reader.readVarInt();
       model.irregularity = (int) reader.readSignedVarLong();
-      Arrays.setAll(model.matchCounts, _ -> reader.readByte());
+      for (int code = 0; code < SequenceRule.COUNT; code++) { model.matchCounts[code] = reader.readByte(); }
     }
     if (version >= 3) {
       model.sourceIndex = reader.readByte();

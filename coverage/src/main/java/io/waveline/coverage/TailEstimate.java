@@ -22,7 +22,10 @@ final class TailEstimate {
   private static final int ITERATION_COUNT = 12;
   private static final double MIN_IDLE_PROBABILITY = 0.002;
 
-  private final int tailSecond;
+  /** The arrays of the usual source, which has sent in the last second. */
+private static final double[] NO_SECONDS = {};
+
+private final int tailSecond;
   private final double priorSilence;
 
   /** Records expected in the rest of the last active second, if the exporter fell silent in it. */
@@ -30,12 +33,12 @@ final class TailEstimate {
 
   private final double trailingLossRecords;
 
-  private final double[] noArrivalProbability = new double[WINDOW_SECONDS];
-  private final double[] expectedRecords = new double[WINDOW_SECONDS];
-  private final double[] expectedLostRecords = new double[WINDOW_SECONDS];
+  private double[] noArrivalProbability = NO_SECONDS;
+  private double[] expectedRecords = NO_SECONDS;
+  private double[] expectedLostRecords = NO_SECONDS;
 
   /** Posterior probability of falling silent at the start of each second. */
-  private final double[] onsetProbability = new double[WINDOW_SECONDS];
+  private double[] onsetProbability = NO_SECONDS;
 
   private double earlierSilence;
 
@@ -66,7 +69,7 @@ final class TailEstimate {
     if (tailSecond == WINDOW_SECONDS) {
       return;
     }
-    double allLost = StrictMath.pow(observation.lossRate, messageRate);
+    noArrivalProbability = new double[WINDOW_SECONDS];expectedRecords = new double[WINDOW_SECONDS];expectedLostRecords = new double[WINDOW_SECONDS];onsetProbability = new double[WINDOW_SECONDS];double allLost = StrictMath.pow(observation.lossRate, messageRate);
     // When messages become rarer, an exporter that was always active may not be any more.
     double minIdle =
         trend.messageChange() < 0.7 ? StrictMath.exp(-messageRate * trend.messageChange()) : 0;

@@ -354,7 +354,7 @@ public final class Detector {
         .ports
         .staleIfindexes
         .advanceWindow(switches.mismatches(), context.topology(), context.startMs());
-    state.watchlist().ports.learnWindow(window.statistics, context.topology().getSwitchCount());
+    state.watchlist().ports.learnWindow(window.statistics);
     state
         .attachments()
         .learnWindow(

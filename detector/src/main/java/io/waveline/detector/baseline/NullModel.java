@@ -93,10 +93,7 @@ public final class NullModel {
     for (int band = 0; band < BAND_COUNT; band++) {
       bandRates[band] = pooled.getBandRate(band);
     }
-    parallelism
-        .mapRanges(topology.getLinkCount(), LinkBaselines.LINKS_PER_TASK, this::estimateExcesses)
-        .forEach(excessRatesByLink::putAll);
-    excessRatesByLink.keySet().intStream().forEach(excessLinks::set);
+    LinkScans.findExcesses(baselines, bandRates, MIN_EXCESS_EVIDENCE, parallelism).forEach(this::addExcess);
   }
 
   /** Returns the rate of {@code band} on a typical link, tolerance included. */
@@ -373,18 +370,10 @@ public final class NullModel {
     return exposure > 0 ? (count - Math.sqrt(count)) / exposure : 0;
   }
 
-  private Int2ObjectOpenHashMap<float[]> estimateExcesses(int firstLink, int endLink) {
-    Int2ObjectOpenHashMap<float[]> ratesByLink = new Int2ObjectOpenHashMap<>();
-    float[] rates = new float[2 * BAND_COUNT];
-    for (int link = firstLink; link < endLink; link++) {
-      boolean hasExcess = estimateExcess(2 * link, rates);
-      if (estimateExcess(2 * link + 1, rates) || hasExcess) {
-        ratesByLink.put(link, rates);
-        rates = new float[rates.length];
-      }
-    }
-    return ratesByLink;
-  }
+private void addExcess(int directedLink) {
+int link = directedLink >> 1;
+float[] rates = hasExcess(link) ? excessRatesByLink.get(link) : new float[2 * BAND_COUNT];
+if (estimateExcess(directedLink, rates)) { excessRatesByLink.put(link, rates); excessLinks.set(link); } }
 
   /**
    * Tests the baseline's outliers against the fabric's rate, less one so that no single flow

@@ -60,7 +60,8 @@ final class MeteredSenders {
 
   /** Returns {@link ExporterCorrection#meteredSenders}. */
   BitSet getSenders() {
-    BitSet senders = (BitSet) currentSenders.clone();
+    if (previousSenders.isEmpty()) { return currentSenders; }
+BitSet senders = (BitSet) currentSenders.clone();
     senders.or(previousSenders);
     return senders;
   }

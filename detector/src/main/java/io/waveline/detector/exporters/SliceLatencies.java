@@ -1,5 +1,6 @@
 package io.waveline.detector.exporters;
 
+import io.waveline.common.OrderStatistics;
 import static io.waveline.detector.exporters.ExporterModel.MAX_TIMEOUT_SECONDS;
 import static io.waveline.detector.exporters.ExporterModel.REQUIRED_TIMEOUT_SECONDS;
 
@@ -168,7 +169,6 @@ public final class SliceLatencies {
 
   /** Returns the least value that at most a quarter of {@code values} exceed. */
   private static int findUpperQuartile(IntArrayList values) {
-    Arrays.sort(values.elements(), 0, values.size());
-    return values.getInt(values.size() - 1 - values.size() / 4);
+    return OrderStatistics.selectValue(values.elements(), values.size(), values.size() - 1 - values.size() / 4);
   }
 }

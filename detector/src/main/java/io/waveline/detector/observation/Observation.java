@@ -39,7 +39,7 @@ public record Observation(
     boolean isWarmingUp,
     Parallelism parallelism) {
   private static final double MIN_EVIDENCE_SHARE = 0.25;
-  private static final int DIRECTED_LINKS_PER_TASK = 1 << 16;
+  
 
   public Topology getTopology() {
     return context.topology();
@@ -131,24 +131,7 @@ public record Observation(
     return evidenceCount < MIN_EVIDENCE_SHARE * expectedCount;
   }
 
-  /** Returns the directed links that satisfy the thread-safe {@code predicate}, in order. */
-  public IntStream findDirectedLinks(IntPredicate predicate) {
-    return parallelism
-        .mapRanges(
-            getTopology().getDirectedLinkCount(),
-            DIRECTED_LINKS_PER_TASK,
-            (firstLink, endLink) -> {
-              IntList links = new IntArrayList();
-              for (int link = firstLink; link < endLink; link++) {
-                if (predicate.test(link)) {
-                  links.add(link);
-                }
-              }
-              return links;
-            })
-        .stream()
-        .flatMapToInt(IntList::intStream);
-  }
+  
 
   public boolean isRouted(int link) {
     return context.routing().isRouted(2 * link) || context.routing().isRouted(2 * link + 1);

@@ -32,7 +32,7 @@ public final class FabricLayout {
 
   private final int[] pods;
   private final int[] switchesByTier;
-  private final int[] upperSwitches;
+  private final int[] upperSwitches; private final int[] linksWithOtherUnit;
   private final boolean hasUpperExporters;
   private final boolean isAllSamplingVerified;
   private final double[] outboundSpeedsGbps;
@@ -88,7 +88,7 @@ public final class FabricLayout {
             .mapToDouble(link -> LinkSpeeds.getSpeedGbps(topology, link))
             .max()
             .orElse(0);
-    hostProfiles = new long[topology.getHostLinkCount()];
+    linksWithOtherUnit = IntStream.range(0, topology.getLinkCount()).filter(link -> LinkSpeeds.hasOtherUnit(topology, link)).toArray(); hostProfiles = new long[topology.getHostLinkCount()];
     for (int link = 0; link < hostProfiles.length; link++) {
       int device = topology.getTargetDevice(2 * link);
       int speedClass = Arrays.binarySearch(speeds, LinkSpeeds.getSpeedGbps(topology, link));
@@ -169,7 +169,10 @@ public final class FabricLayout {
     return upperSwitches;
   }
 
-  public boolean isAllSamplingVerified() {
+  /** See {@link LinkSpeeds#hasOtherUnit}. Callers do not modify the array. */
+public int[] getLinksWithOtherUnit() { return linksWithOtherUnit; }
+
+public boolean isAllSamplingVerified() {
     return isAllSamplingVerified;
   }
 

@@ -1,5 +1,7 @@
 package io.waveline.detector.volume;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.FlowKey;
@@ -28,7 +30,8 @@ final class RouteProbes {
   /** Its sequence is specified, and so is the same on every node. */
   private final Random random = new Random(1);
 
-  private final List<FlowKey> probes;
+  private final Map<Integer, int[]> lowerDevicesBySwitch = new HashMap<>();
+private final List<FlowKey> probes;
 
   RouteProbes(RoutingView routing, int directedLink) {
     this.directedLink = directedLink;
@@ -93,13 +96,11 @@ final class RouteProbes {
     if (topology.isHost(device)) {
       return device;
     }
-    int[] lowerDevices =
-        IntStream.range(0, topology.getPortCount(device))
-            .map(port -> topology.getTargetDevice(topology.getEgressLink(device, port)))
-            .filter(neighbor -> topology.getTier(neighbor) < topology.getTier(device))
-            .toArray();
+    int[] lowerDevices = lowerDevicesBySwitch.computeIfAbsent(device, this::listLowerDevices);
     return lowerDevices.length == 0
         ? drawHost()
         : drawHostBelow(lowerDevices[random.nextInt(lowerDevices.length)]);
   }
+
+private int[] listLowerDevices(int device) { return IntStream.range(0, topology.getPortCount(device)).map(port -> topology.getTargetDevice(topology.getEgressLink(device, port))).filter(neighbor -> topology.getTier(neighbor) < topology.getTier(device)).toArray(); }
 }
