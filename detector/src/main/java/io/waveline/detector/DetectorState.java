@@ -1,5 +1,6 @@
 package io.waveline.detector;
 
+import io.waveline.detector.sensitivity.LinkRotation;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.baseline.ExportProfile;
 import io.waveline.detector.baseline.FabricRates;
@@ -42,7 +43,7 @@ record DetectorState(
     ReferenceBaselines references,
     RemovedBaselines removed,
     StoppedLinks stopped,
-    HostAttachments attachments) {
+    HostAttachments attachments, LinkRotation rotation) {
 
   private static final Section PORTS = new Section("service_ports", 1);
   private static final Section TRAFFIC = new Section("recent_traffic", 1);
@@ -60,7 +61,8 @@ record DetectorState(
   private static final Section IFINDEXES = new Section("stale_ifindexes", 1);
   private static final Section AUDITS = new Section("host_audits", 1);
   private static final Section REMOVED = new Section("removed_baselines", 1);
-  private static final Section STOPPED = new Section("stopped_links", 3);
+  private static final Section ROTATION = new Section("link_rotation", 1);
+private static final Section STOPPED = new Section("stopped_links", 3);
 
   /** A new version must migrate it, or the open advisories would never be superseded. */
   private static final Section ADVISORIES = new Section("advisories", 1);
@@ -116,7 +118,7 @@ record DetectorState(
                 .orElseGet(() -> new StoppedLinks(new BitSet(), new BitSet())),
             checkpoint
                 .readSection(ATTACHMENTS, HostAttachments::readFrom)
-                .orElseGet(HostAttachments::new));
+                .orElseGet(HostAttachments::new), checkpoint.readSection(ROTATION, LinkRotation::readFrom).orElseGet(() -> new LinkRotation(previous.getLinkCount())));
     state.removed.removeExpired(context.startMs());
     state.watchlist.switches = SwitchEvidence.readFrom(checkpoint);
     state.watchlist.ports.staleIfindexes =
@@ -157,7 +159,7 @@ record DetectorState(
     checkpoint.writeSection(IFINDEXES, watchlist.ports.staleIfindexes::writeTo);
     watchlist.switches.writeTo(checkpoint);
     checkpoint.writeSection(REMOVED, removed::writeTo);
-    checkpoint.writeSection(STOPPED, stopped::writeTo);
+    checkpoint.writeSection(STOPPED, stopped::writeTo); checkpoint.writeSection(ROTATION, rotation::writeTo);
     checkpoint.writeSection(ATTACHMENTS, attachments::writeTo);
     checkpoint.writeSection(HOSTS, hosts::writeTo);
     checkpoint.writeSection(REFERENCES, references::writeTo);
@@ -188,7 +190,6 @@ record DetectorState(
         moved.baselines(),
         references.changeTopology(previous, current, moved.hosts()),
         removed,
-        stopped.changeTopology(previous, current),
-        attachments);
+        stopped.changeTopology(previous, current), attachments, new LinkRotation(current.getLinkCount()));
   }
 }

@@ -81,7 +81,11 @@ public final class NullModel {
   private int traceStride = 1;
   private int mildStride = 1;
   private final Int2ObjectOpenHashMap<double[]> tolerancesByLink = new Int2ObjectOpenHashMap<>();
-  private double arrivalFactor = 1;
+  
+/** The keys of {@link #tolerancesByLink}. */
+private final BitSet adaptedLinks = new BitSet();
+
+private double arrivalFactor = 1;
   private double loadFactor = 1;
 
   public NullModel(
@@ -117,7 +121,7 @@ public final class NullModel {
   }
 
   private double getTolerance(int link, int band) {
-    double[] own = tolerancesByLink.get(link);
+    double[] own = adaptedLinks.get(link) ? tolerancesByLink.get(link) : null;
     return own != null ? own[band] : tolerances[link < hostCount ? band : BAND_COUNT + band];
   }
 
@@ -144,7 +148,7 @@ public final class NullModel {
       }
     }
     own[Severity.SEVERE] = Math.max(own[Severity.SEVERE], own[Severity.MEDIUM]);
-    tolerancesByLink.put(link, own);
+    tolerancesByLink.put(link, own); adaptedLinks.set(link);
   }
 
   /** Returns the standard deviation of the persistent relative error of host links' mild rates. */
@@ -217,7 +221,9 @@ public final class NullModel {
         : Math.max(excessRates[band], excessRates[band + BAND_COUNT]);
   }
 
-  boolean hasExcess(int link) {
+  BitSet copyExcessLinks() { return (BitSet) excessLinks.clone(); }
+
+boolean hasExcess(int link) {
     return excessLinks.get(link);
   }
 

@@ -1,5 +1,6 @@
 package io.waveline.detector.scoring;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static io.waveline.detector.scoring.LogThroughput.BIN_COUNT;
 import static io.waveline.detector.scoring.LogThroughput.UNITS_PER_BIN;
 import static io.waveline.detector.scoring.LogThroughput.addShifted;
@@ -37,7 +38,7 @@ final class Densities {
   private static final float MIN_DENSITY = 1e-12f;
 
   private final Map<Long, float[]> residualsByPool = new HashMap<>();
-  private final Map<Long, float[]> densitiesByPool = new HashMap<>();
+  private final Map<Long, float[]> densitiesByPool = new ConcurrentHashMap<>();
 
   /** Adds a group to its pools. All calls must precede {@link #estimateDensity}. */
   void addGroup(long key, float[] histogram) {
@@ -48,7 +49,7 @@ final class Densities {
     }
   }
 
-  /** {@code histogram} must not be empty. */
+  /** {@code histogram} must not be empty. Any thread may call it. */
   float[] estimateDensity(long key, float[] histogram) {
     float[] prior = estimatePoolDensity(GroupKey.getTailPools(key), 0);
     return prior.length == 0

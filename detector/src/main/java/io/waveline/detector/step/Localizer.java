@@ -1,5 +1,6 @@
 package io.waveline.detector.step;
 
+import io.waveline.coverage.StreamTally;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
@@ -140,13 +141,7 @@ public final class Localizer {
             ? List.of(new BinaryReader(new WindowWorker(context, List.of()).answer(query)))
             : summaries.stream().map(BinaryReader::new).toList();
     InputSummary input = Summaries.readInput(readers);
-    if (input != null) {
-      input.messageDigest().writeTo(digestInput);
-      sflowHistory.addWindow(input.changedAgents());
-      rejected = input.rejected();
-      emptyWindowCount = input.tallies().isEmpty() ? emptyWindowCount + 1 : 0;
-      coverage = coverageEstimator.advance(context, input.tallies(), input.remoteRecords());
-    }
+    parallelism.runTasks(() -> { if (input != null) { acceptInput(input); } }, () -> detector.readSummaries(readers));
     Objects.requireNonNull(coverage, "a later summary arrived before the first round's");
     byte[] nextQuery = detector.accept(readers, coverage);
     if (nextQuery == null) {
@@ -156,7 +151,13 @@ public final class Localizer {
     }
   }
 
-  public boolean isDone() {
+  private void acceptInput(InputSummary input) {
+input.messageDigest().writeTo(digestInput); sflowHistory.addWindow(input.changedAgents()); rejected = input.rejected();
+List<StreamTally> tallies = input.decodeTallies(parallelism);
+emptyWindowCount = tallies.isEmpty() ? emptyWindowCount + 1 : 0;
+coverage = coverageEstimator.advance(context, tallies, input.remoteRecords(), parallelism); }
+
+public boolean isDone() {
     return result != null;
   }
 
