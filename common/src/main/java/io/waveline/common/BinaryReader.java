@@ -108,8 +108,9 @@ public final class BinaryReader {
 
   public <T> List<T> readList(Function<BinaryReader, T> decoder) {
     int count = readVarInt();
-// Malformed data must not allocate more than its own size.
-List<T> elements = new ArrayList<>(Math.min(count, getRemaining() / Integer.BYTES)); for (int remaining = count; remaining > 0; remaining--) {
+    // Malformed data must not allocate more than its own size.
+    List<T> elements = new ArrayList<>(Math.min(count, getRemaining() / Integer.BYTES));
+    for (int remaining = count; remaining > 0; remaining--) {
       elements.add(decoder.apply(this));
     }
     return elements;

@@ -58,14 +58,14 @@ final class ActivityModel {
 
   private final byte[] sampleCounts = new byte[CYCLE_SECONDS];
 
-// Derived from the two arrays by summarizePhases.
-private int sampledPhaseCount;
-private boolean hasPaused;
+  // Derived from the two arrays by summarizePhases.
+  private int sampledPhaseCount;
+  private boolean hasPaused;
 
-/** One phase has too few samples for a likelihood, so all that were ever active are pooled. */
-private int pooledSampleCount;
+  /** One phase has too few samples for a likelihood, so all that were ever active are pooled. */
+  private int pooledSampleCount;
 
-private double idleSampleCount;
+  private double idleSampleCount;
 
   float recordsPerActiveSecond;
   float longTermRecords;
@@ -215,7 +215,7 @@ private double idleSampleCount;
    * with several messages a second, or like nearly all other sources.
    */
   boolean sendsContinuously(FabricTrend trend) {
-    
+
     return !hasPaused()
         && (sampledPhaseCount == CYCLE_SECONDS
             || (sampledPhaseCount > MAX_FLUSH_SECONDS
@@ -236,7 +236,9 @@ private double idleSampleCount;
     return longestRun + 1;
   }
 
-boolean hasPaused() { return hasPaused; }
+  boolean hasPaused() {
+    return hasPaused;
+  }
 
   /** Returns the share of seconds without a message, in the phases that were ever active. */
   static double estimateIdleShare(List<ActivityModel> models) {
@@ -261,16 +263,19 @@ boolean hasPaused() { return hasPaused; }
     return messagesPerActiveSecond >= 2;
   }
 
-  
-
-private void summarizePhases() {
-sampledPhaseCount = 0; pooledSampleCount = 0; hasPaused = false; int activeSamples = 0;
-for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
- sampledPhaseCount += sampleCounts[phase] > 0 ? 1 : 0;
- pooledSampleCount += activity[phase] > 0 ? sampleCounts[phase] : 0;
- hasPaused |= sampleCounts[phase] > 0 && activity[phase] < FULL_ACTIVITY;
- activeSamples += sampleCounts[phase] * activity[phase]; }
-idleSampleCount = pooledSampleCount - (double) activeSamples / FULL_ACTIVITY; }
+  private void summarizePhases() {
+    sampledPhaseCount = 0;
+    pooledSampleCount = 0;
+    hasPaused = false;
+    int activeSamples = 0;
+    for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
+      sampledPhaseCount += sampleCounts[phase] > 0 ? 1 : 0;
+      pooledSampleCount += activity[phase] > 0 ? sampleCounts[phase] : 0;
+      hasPaused |= sampleCounts[phase] > 0 && activity[phase] < FULL_ACTIVITY;
+      activeSamples += sampleCounts[phase] * activity[phase];
+    }
+    idleSampleCount = pooledSampleCount - (double) activeSamples / FULL_ACTIVITY;
+  }
 
   /**
    * Returns how many records fewer than usual arrived in an active {@code second}. The result is
@@ -355,7 +360,8 @@ idleSampleCount = pooledSampleCount - (double) activeSamples / FULL_ACTIVITY; }
         addSample(Math.floorMod(windowSecond + second, CYCLE_SECONDS), isActive);
       }
     }
-    summarizePhases(); double weight = isNew ? 1 : VOLUME_WEIGHT;
+    summarizePhases();
+    double weight = isNew ? 1 : VOLUME_WEIGHT;
     messagesPerActiveSecond +=
         (float) (weight * (observation.messageRate - messagesPerActiveSecond));
   }
@@ -427,9 +433,11 @@ idleSampleCount = pooledSampleCount - (double) activeSamples / FULL_ACTIVITY; }
   private void addSample(int phase, boolean isActive) {
     sampleCounts[phase] = (byte) Math.min(MAX_SAMPLE_COUNT, sampleCounts[phase] + 1);
     // Rounding toward the sample lets the mean reach both ends of its range.
-    activity[phase] += (short) (isActive
-            ? Math.ceilDiv(FULL_ACTIVITY - activity[phase], sampleCounts[phase])
-            : Math.floorDiv(-activity[phase], sampleCounts[phase]));
+    activity[phase] +=
+        (short)
+            (isActive
+                ? Math.ceilDiv(FULL_ACTIVITY - activity[phase], sampleCounts[phase])
+                : Math.floorDiv(-activity[phase], sampleCounts[phase]));
   }
 
   void writeTo(BinaryWriter writer) {
@@ -475,9 +483,11 @@ idleSampleCount = pooledSampleCount - (double) activeSamples / FULL_ACTIVITY; }
     for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
       boolean isChanged = (changedPhases & 1 << phase) != 0;
       model.activity[phase] = isChanged ? (short) reader.readByte() : model.activity[phase - 1];
-      model.sampleCounts[phase] = isChanged ? (byte) reader.readByte() : model.sampleCounts[phase - 1];
+      model.sampleCounts[phase] =
+          isChanged ? (byte) reader.readByte() : model.sampleCounts[phase - 1];
     }
-    model.summarizePhases(); float recent = reader.readFloat();
+    model.summarizePhases();
+    float recent = reader.readFloat();
     float longTerm = reader.readFloat();
     if (longTerm > 0 && Math.max(recent, longTerm) <= MAX_VOLUME) {
       model.setVolumes(recent, longTerm);

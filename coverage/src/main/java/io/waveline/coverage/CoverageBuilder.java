@@ -1,6 +1,5 @@
 package io.waveline.coverage;
 
-import org.jspecify.annotations.Nullable;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
@@ -10,10 +9,9 @@ import io.waveline.window.verdict.InputProblem;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sums the exporters' estimates into a window's coverage and exporter report. */
 final class CoverageBuilder {
@@ -23,7 +21,8 @@ final class CoverageBuilder {
       IpAddress address, int device, long recordCount, long missingRecordCount, long silentMs) {}
 
   /** The sum over one exporter's sources. */
-  private static final class Totals { final IpAddress address;
+  private static final class Totals {
+    final IpAddress address;
     int device;
     long recordCount;
     long droppedCount;
@@ -35,16 +34,18 @@ final class CoverageBuilder {
     boolean hasConstantSequence;
     boolean hasIrregularSequence;
 
-    Totals(IpAddress address) { this.address = address; }
+    Totals(IpAddress address) {
+      this.address = address;
+    }
 
-boolean hidesLoss() {
+    boolean hidesLoss() {
       return hasConstantSequence || hasIrregularSequence;
     }
   }
 
   private final Topology topology;
   private final MaintainedLinks maintained;
-  
+
   private final float[] recordCountByDevice;
   private final float[] missingRecordsByDevice;
   private final BitSet seenDevices = new BitSet();
@@ -52,11 +53,11 @@ boolean hidesLoss() {
   private final List<Entry> lossy = new ArrayList<>();
   private final List<Entry> unknown = new ArrayList<>();
   private final InputProblem.Collector problems = new InputProblem.Collector();
-  
-/** Of the exporter whose sources are being added. */
-private @Nullable Totals totals;
 
-private long recordCount;
+  /** Of the exporter whose sources are being added. */
+  private @Nullable Totals totals;
+
+  private long recordCount;
   private long maintainedRecordCount;
   private double missingRecords;
   private int reportingCount;
@@ -70,8 +71,11 @@ private long recordCount;
   }
 
   /** The sources of one exporter are added in a row. */
-void addSource(ActivityModel model, ExporterObservation observation, double lostRecords) {
-    if (totals == null || totals.address.compareTo(model.source.address()) != 0) { finishExporter(); totals = new Totals(model.source.address()); }
+  void addSource(ActivityModel model, ExporterObservation observation, double lostRecords) {
+    if (totals == null || totals.address.compareTo(model.source.address()) != 0) {
+      finishExporter();
+      totals = new Totals(model.source.address());
+    }
     totals.device = observation.device;
     totals.recordCount += observation.recordCount;
     totals.droppedCount += observation.droppedSampleCount;
@@ -92,7 +96,11 @@ void addSource(ActivityModel model, ExporterObservation observation, double lost
     }
   }
 
-  private void finishExporter() { if (totals == null) { return; } IpAddress address = totals.address;
+  private void finishExporter() {
+    if (totals == null) {
+      return;
+    }
+    IpAddress address = totals.address;
     if (maintained.containsDevice(totals.device)) {
       maintainedRecordCount += totals.recordCount;
       recordCountByDevice[totals.device] = (float) totals.recordCount;

@@ -1,29 +1,15 @@
 package io.waveline.coverage;
 
-import io.waveline.window.Parallelism;
-import io.waveline.common.BinaryReader;
-import io.waveline.common.IpAddress;
-import io.waveline.coverage.SourceAssignment.Delivery;
-import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.TransitSearch;
+import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
-import io.waveline.window.checkpoint.Section;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 
 /** The coverage part of the checkpoint, and the step that advances it by one window. */
 public final class CoverageEstimator {
-  
 
   /** Weight, in messages, of the fabric's datagram loss rate in one exporter's. */
   private static final double PRIOR_MESSAGE_COUNT = 5;
@@ -33,8 +19,6 @@ public final class CoverageEstimator {
   private final ExporterStates states = new ExporterStates();
   private final IdleRacks idleRacks = new IdleRacks();
   private final CounterLoss counterLoss = new CounterLoss();
-
-  
 
   /** Creates the state before the first window. */
   public CoverageEstimator() {}
@@ -47,8 +31,6 @@ public final class CoverageEstimator {
     return estimator;
   }
 
-
-
   public void writeTo(Checkpoint checkpoint) {
     states.writeTo(checkpoint);
     idleRacks.writeTo(checkpoint);
@@ -57,30 +39,38 @@ public final class CoverageEstimator {
 
   public CountedSequences getCountedSequences() {
     CountedSequences counted = new CountedSequences();
-    states.getStates().forEach(state -> state.streams.forEach(stream -> stream.addCountedRuns(counted)));
+    states
+        .getStates()
+        .forEach(state -> state.streams.forEach(stream -> stream.addCountedRuns(counted)));
     return counted;
   }
 
   /** Estimates the window's coverage from {@code tallies}, which are sorted by stream. */
   public WindowCoverage advance(
-      WindowContext context, List<StreamTally> tallies, RemoteRecords remoteRecords) { return advance(context, tallies, remoteRecords, Parallelism.NONE); }
+      WindowContext context, List<StreamTally> tallies, RemoteRecords remoteRecords) {
+    return advance(context, tallies, remoteRecords, Parallelism.NONE);
+  }
 
-public WindowCoverage advance(WindowContext context, List<StreamTally> tallies, RemoteRecords remoteRecords, Parallelism parallelism) {
+  public WindowCoverage advance(
+      WindowContext context,
+      List<StreamTally> tallies,
+      RemoteRecords remoteRecords,
+      Parallelism parallelism) {
     long windowSecond = context.startMs() / 1000;
     states.observeWindow(tallies, context, parallelism);
-MovedTraffic.removeMovedSources(context.topology(), states.getStates(), windowSecond);
-List<ActivityModel> exporters = new ArrayList<>(states.getStates().size());
-List<ExporterObservation> observations = new ArrayList<>(states.getStates().size());
-TransitSearch transit = new TransitSearch(context.routing());
-for (ExporterState state : states.getStates()) {
-  for (PeerGroup.Peer source : state.sources) {
-    checkContinuity(source.model(), source.observation());
-    locateSource(source.model(), source.observation(), context, transit);
-    exporters.add(source.model());
-    observations.add(source.observation());
-  }
-}
-idleRacks.updateModels(context.topology(), windowSecond, states, remoteRecords);
+    MovedTraffic.removeMovedSources(context.topology(), states.getStates(), windowSecond);
+    List<ActivityModel> exporters = new ArrayList<>(states.getStates().size());
+    List<ExporterObservation> observations = new ArrayList<>(states.getStates().size());
+    TransitSearch transit = new TransitSearch(context.routing());
+    for (ExporterState state : states.getStates()) {
+      for (PeerGroup.Peer source : state.sources) {
+        checkContinuity(source.model(), source.observation());
+        locateSource(source.model(), source.observation(), context, transit);
+        exporters.add(source.model());
+        observations.add(source.observation());
+      }
+    }
+    idleRacks.updateModels(context.topology(), windowSecond, states, remoteRecords);
     correctForLoss(observations);
     counterLoss.addTrailingLoss(observations);
     VolumeForecast forecast = new VolumeForecast(context.topology(), exporters, observations);
@@ -128,7 +118,7 @@ idleRacks.updateModels(context.topology(), windowSecond, states, remoteRecords);
       ExporterObservation observation,
       WindowContext context,
       TransitSearch transit) {
-    
+
     observation.isInMaintenance = context.getMaintainedLinks().containsDevice(observation.device);
     boolean hasTail = observation.getTailSecond() < ActivityModel.WINDOW_SECONDS;
     if (observation.device != Topology.NONE && (hasTail || !model.wasRouted)) {
@@ -177,18 +167,6 @@ idleRacks.updateModels(context.topology(), windowSecond, states, remoteRecords);
     return tails;
   }
 
-  
-
-  
-
-
-
-
-
-  
-
-
-
   private static void checkContinuity(ActivityModel model, ExporterObservation observation) {
     model.checkEarlierLoss(observation);
     if (observation.messageCount > 0 && !observation.isContinuous && model.isSilent()) {
@@ -196,8 +174,4 @@ idleRacks.updateModels(context.topology(), windowSecond, states, remoteRecords);
       observation.addUnboundedOutage();
     }
   }
-
-  
-
-
 }

@@ -1,17 +1,17 @@
 package io.waveline.coverage;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import io.waveline.window.AnalysisSettings;
-import java.util.ArrayList;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import io.waveline.common.IpAddress;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.waveline.fabric.SamplingMode;
-import io.waveline.fabric.Topology;
-import io.waveline.window.WindowContext;
 import io.waveline.coverage.PeerGroup.Peer;
 import io.waveline.coverage.SourceAssignment.Delivery;
+import io.waveline.fabric.SamplingMode;
+import io.waveline.fabric.Topology;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.WindowContext;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** All that coverage remembers of one exporter, and its observations in the present window. */
 final class ExporterState {
@@ -71,17 +71,25 @@ final class ExporterState {
 
   /** An established stream is kept, because its next sequence number can prove an idle period. */
   void removeExpired(AnalysisSettings settings) {
-    long timeoutSeconds = device == Topology.NONE ? STREAM_TIMEOUT_SECONDS : settings.silentExporterTimeoutMs() / 1000;
-    streams.removeIf(stream -> stream.getIdleSeconds() > STREAM_TIMEOUT_SECONDS && (!stream.isEstablished() || stream.getIdleSeconds() > timeoutSeconds));
+    long timeoutSeconds =
+        device == Topology.NONE
+            ? STREAM_TIMEOUT_SECONDS
+            : settings.silentExporterTimeoutMs() / 1000;
+    streams.removeIf(
+        stream ->
+            stream.getIdleSeconds() > STREAM_TIMEOUT_SECONDS
+                && (!stream.isEstablished() || stream.getIdleSeconds() > timeoutSeconds));
     models.removeIf(model -> model.idleSeconds > timeoutSeconds);
   }
 
   /**
-   * Returns whether the inventory expects no records from the switch, because it has been removed or
-   * has no sampling mode. Such a switch keeps no history, so its silence is not loss.
+   * Returns whether the inventory expects no records from the switch, because it has been removed
+   * or has no sampling mode. Such a switch keeps no history, so its silence is not loss.
    */
   private boolean isRetired(WindowContext context) {
-    return device == Topology.NONE ? context.previousTopology().findSwitch(address) != Topology.NONE : context.topology().getDevice(device).samplingMode() == SamplingMode.NONE;
+    return device == Topology.NONE
+        ? context.previousTopology().findSwitch(address) != Topology.NONE
+        : context.topology().getDevice(device).samplingMode() == SamplingMode.NONE;
   }
 
   private boolean hasSeveralSources() {
@@ -97,7 +105,8 @@ final class ExporterState {
     for (List<StreamTally> group : StreamTally.groupByProtocol(tallies)) {
       int start = findFirstStream(group.getFirst().key.protocol());
       int end = findFirstStream(group.getFirst().key.protocol() + 1);
-      new ExporterStreams(streams.subList(start, end)).matchTallies(group, this::removeSource, deliveries);
+      new ExporterStreams(streams.subList(start, end))
+          .matchTallies(group, this::removeSource, deliveries);
     }
     return deliveries;
   }
@@ -111,12 +120,21 @@ final class ExporterState {
     return index;
   }
 
-  private void observeStream(StreamModel stream, StreamTally tally, Int2ObjectMap<ExporterObservation> observations) {
+  private void observeStream(
+      StreamModel stream, StreamTally tally, Int2ObjectMap<ExporterObservation> observations) {
     // A stream of counter samples alone says nothing about flow export.
-    boolean isFlowExport = tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS || tally.activeMessageCount > 0 || stream.hasCarriedRecords();
+    boolean isFlowExport =
+        tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS
+            || tally.activeMessageCount > 0
+            || stream.hasCarriedRecords();
     // A transient stream says nothing about the other streams of its source.
-    boolean representsSource = stream.isEstablished() || streams.stream().filter(other -> other.sourceIndex == stream.sourceIndex).allMatch(other -> other.hasCarriedRecords() == other.equals(stream));
-    ExporterObservation observation = isFlowExport ? observations.get(stream.sourceIndex) : new ExporterObservation();
+    boolean representsSource =
+        stream.isEstablished()
+            || streams.stream()
+                .filter(other -> other.sourceIndex == stream.sourceIndex)
+                .allMatch(other -> other.hasCarriedRecords() == other.equals(stream));
+    ExporterObservation observation =
+        isFlowExport ? observations.get(stream.sourceIndex) : new ExporterObservation();
     if (observation == null) {
       observation = new ExporterObservation();
       observations.put(stream.sourceIndex, observation);

@@ -20,20 +20,25 @@ final class ExporterStreams {
 
   private final List<StreamModel> models;
 
-/** Changes {@code models} in place. */
-ExporterStreams(List<StreamModel> models) { this.models = models; }
+  /** Changes {@code models} in place. */
+  ExporterStreams(List<StreamModel> models) {
+    this.models = models;
+  }
 
   /**
-   * Adds to {@code deliveries} the stream of each counter in {@code tallies}, which are sorted by domain and port.
+   * Adds to {@code deliveries} the stream of each counter in {@code tallies}, which are sorted by
+   * domain and port.
    *
    * @param onJoined receives each source whose stream has turned out to be part of another one
    */
-  void matchTallies(List<StreamTally> tallies, Consumer<Source> onJoined, List<Delivery> deliveries) {
+  void matchTallies(
+      List<StreamTally> tallies, Consumer<Source> onJoined, List<Delivery> deliveries) {
     if (tallies.size() == 1 && models.size() == 1 && findModel(tallies.getFirst()) != null) {
-      deliveries.add(new Delivery(models.getFirst(), tallies.getFirst())); return;
+      deliveries.add(new Delivery(models.getFirst(), tallies.getFirst()));
+      return;
     }
     List<StreamModel> previousModels = List.copyOf(models);
-    
+
     for (StreamTally tally : joinStreams(tallies)) {
       StreamModel model = findModel(tally);
       if (model == null) {
@@ -48,7 +53,6 @@ ExporterStreams(List<StreamModel> models) { this.models = models; }
         onJoined.accept(model.getSource());
       }
     }
-    
   }
 
   /** An idle exporter that restarts on a new port sends no record by which to recognize it. */

@@ -104,5 +104,7 @@ final class HiddenLoss {
     return scores.doubleStream().map(score -> Math.abs(score - median));
   }
 
-static double findMedian(DoubleStream values) { return OrderStatistics.selectMedian(values.toArray()); }
+  static double findMedian(DoubleStream values) {
+    return OrderStatistics.selectMedian(values.toArray());
+  }
 }

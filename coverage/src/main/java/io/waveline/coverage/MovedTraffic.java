@@ -1,18 +1,15 @@
 package io.waveline.coverage;
 
-import io.waveline.common.OrderStatistics;
 import static io.waveline.coverage.ActivityModel.CYCLE_SECONDS;
 import static io.waveline.coverage.ActivityModel.WINDOW_SECONDS;
 
-import io.waveline.common.IpAddress;
+import io.waveline.common.OrderStatistics;
 import io.waveline.coverage.PeerGroup.Peer;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Finds the sources whose flows have moved to another source of their exporter, as in a failover.
@@ -26,10 +23,17 @@ final class MovedTraffic {
   private MovedTraffic() {}
 
   /** Also advances the balances of the models by the window. */
-static void removeMovedSources(Topology topology, List<ExporterState> exporters, long windowSecond) {
-Int2ObjectMap<List<ExporterState>> groups = new Int2ObjectOpenHashMap<>();
-for (ExporterState exporter : exporters) { groups.computeIfAbsent(VolumeForecast.getGroupKey(topology, exporter.device), (int _) -> new ArrayList<>()).add(exporter); }
-groups.values().forEach(peers -> removeMovedPeers(peers, windowSecond)); }
+  static void removeMovedSources(
+      Topology topology, List<ExporterState> exporters, long windowSecond) {
+    Int2ObjectMap<List<ExporterState>> groups = new Int2ObjectOpenHashMap<>();
+    for (ExporterState exporter : exporters) {
+      groups
+          .computeIfAbsent(
+              VolumeForecast.getGroupKey(topology, exporter.device), (int _) -> new ArrayList<>())
+          .add(exporter);
+    }
+    groups.values().forEach(peers -> removeMovedPeers(peers, windowSecond));
+  }
 
   private static void removeMovedPeers(List<ExporterState> exporters, long windowSecond) {
     double[] changes =
@@ -42,7 +46,11 @@ groups.values().forEach(peers -> removeMovedPeers(peers, windowSecond)); }
         changes.length < PeerGroup.MIN_PEER_COUNT
             ? 1
             : Math.max(1, OrderStatistics.selectMedian(changes));
-    for (ExporterState exporter : exporters) { for (Source source : findMovedSiblings(exporter.sources, change)) { exporter.removeSource(source); } }
+    for (ExporterState exporter : exporters) {
+      for (Source source : findMovedSiblings(exporter.sources, change)) {
+        exporter.removeSource(source);
+      }
+    }
   }
 
   /**

@@ -1,8 +1,8 @@
 package io.waveline.coverage;
 
-import io.waveline.common.OrderStatistics;
 import static io.waveline.coverage.ActivityModel.WINDOW_SECONDS;
 
+import io.waveline.common.OrderStatistics;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,7 +61,9 @@ final class PeerGroup {
       nextRecent += peer.model.computeNextRecent(volume);
       longTerm += peer.model.longTermRecords;
       nextLongTerm += peer.model.computeNextLongTerm(volume);
-      } if (!peers.isEmpty()) { recentGrowth = nextRecent / recent;
+    }
+    if (!peers.isEmpty()) {
+      recentGrowth = nextRecent / recent;
       longTermGrowth = nextLongTerm / longTerm;
     }
     if (ratios.size() >= MIN_PEER_COUNT) {

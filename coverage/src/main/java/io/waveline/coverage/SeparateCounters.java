@@ -7,7 +7,6 @@ import io.waveline.common.BinaryWriter;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -132,8 +131,10 @@ final class SeparateCounters {
 
   /** Moves the time origin to the next window's start. */
   void advanceWindow() {
-    if (positions.isEmpty()) { return; }
-positions.replaceAll(
+    if (positions.isEmpty()) {
+      return;
+    }
+    positions.replaceAll(
         (_, position) -> new Position(position.nextSequence, position.second - WINDOW_SECONDS));
     positions.values().removeIf(position -> position.second < -TIMEOUT_SECONDS);
   }

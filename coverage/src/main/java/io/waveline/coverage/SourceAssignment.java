@@ -3,7 +3,6 @@ package io.waveline.coverage;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Assigns the streams of one exporter to its {@link Source sources}.

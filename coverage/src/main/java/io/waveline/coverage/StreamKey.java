@@ -15,7 +15,10 @@ public record StreamKey(IpAddress exporter, int protocol, long domain, int sourc
   }
 
   /** Compares only the exporters and the protocols. */
-int compareProtocols(StreamKey other) { int order = exporter.compareTo(other.exporter); return order != 0 ? order : Integer.compare(protocol, other.protocol); }
+  int compareProtocols(StreamKey other) {
+    int order = exporter.compareTo(other.exporter);
+    return order != 0 ? order : Integer.compare(protocol, other.protocol);
+  }
 
   public static StreamKey readFrom(BinaryReader reader) {
     return new StreamKey(

@@ -1,14 +1,12 @@
 package io.waveline.coverage;
 
-import java.util.Collections;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.flow.FlowMessage;
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,7 +46,7 @@ public final class StreamTally {
   final int[] matchCounts = new int[SequenceRule.COUNT];
 
   /** Ordered by counter id. */
-final List<CounterTally> counters = new ArrayList<>(1);
+  final List<CounterTally> counters = new ArrayList<>(1);
 
   int messageCount;
 
@@ -108,9 +106,17 @@ final List<CounterTally> counters = new ArrayList<>(1);
         new CounterTally(counterId, sequence, sequence + increment, increment, second, false));
   }
 
-private void addCounter(CounterTally counter) {
-int index = Collections.binarySearch(counters, counter, (left, right) -> Integer.compare(left.id(), right.id()));
-if (index < 0) { counters.add(-index - 1, counter); } else { counters.set(index, counters.get(index).merge(counter, unit == SequenceUnit.UNTIMED_DATAGRAMS)); } }
+  private void addCounter(CounterTally counter) {
+    int index =
+        Collections.binarySearch(
+            counters, counter, (left, right) -> Integer.compare(left.id(), right.id()));
+    if (index < 0) {
+      counters.add(-index - 1, counter);
+    } else {
+      counters.set(
+          index, counters.get(index).merge(counter, unit == SequenceUnit.UNTIMED_DATAGRAMS));
+    }
+  }
 
   public void addDroppedSamples(int sampleCount) {
     droppedSampleCount += sampleCount;
@@ -269,7 +275,9 @@ if (index < 0) { counters.add(-index - 1, counter); } else { counters.set(index,
 
   List<SequenceRun> listRuns(SequenceRule rule) {
     List<SequenceRun> sequenceRuns = new ArrayList<>(runs.size());
-    for (MessageRun run : runs) { sequenceRuns.add(run.applyRule(rule)); }
+    for (MessageRun run : runs) {
+      sequenceRuns.add(run.applyRule(rule));
+    }
     return sequenceRuns;
   }
 
@@ -377,9 +385,15 @@ if (index < 0) { counters.add(-index - 1, counter); } else { counters.set(index,
     tally.undecodedBytes = reader.readVarLong();
     tally.activeSeconds = reader.readByte();
     tally.hasWholeLastSecond = reader.readBoolean();
-    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) { tally.runs.add(MessageRun.readFrom(reader)); }
-for (int remaining = reader.readVarInt(); remaining > 0; remaining--) { tally.counters.add(CounterTally.readFrom(reader)); }
-for (int code = 0; code < SequenceRule.COUNT; code++) { tally.matchCounts[code] = reader.readVarInt(); }
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      tally.runs.add(MessageRun.readFrom(reader));
+    }
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      tally.counters.add(CounterTally.readFrom(reader));
+    }
+    for (int code = 0; code < SequenceRule.COUNT; code++) {
+      tally.matchCounts[code] = reader.readVarInt();
+    }
     for (int second = 0; second < tally.recordsBySecond.length; second++) {
       tally.recordsBySecond[second] = reader.readVarInt();
       tally.recordCount += tally.recordsBySecond[second];

@@ -23,9 +23,9 @@ final class TailEstimate {
   private static final double MIN_IDLE_PROBABILITY = 0.002;
 
   /** The arrays of the usual source, which has sent in the last second. */
-private static final double[] NO_SECONDS = {};
+  private static final double[] NO_SECONDS = {};
 
-private final int tailSecond;
+  private final int tailSecond;
   private final double priorSilence;
 
   /** Records expected in the rest of the last active second, if the exporter fell silent in it. */
@@ -69,7 +69,11 @@ private final int tailSecond;
     if (tailSecond == WINDOW_SECONDS) {
       return;
     }
-    noArrivalProbability = new double[WINDOW_SECONDS];expectedRecords = new double[WINDOW_SECONDS];expectedLostRecords = new double[WINDOW_SECONDS];onsetProbability = new double[WINDOW_SECONDS];double allLost = StrictMath.pow(observation.lossRate, messageRate);
+    noArrivalProbability = new double[WINDOW_SECONDS];
+    expectedRecords = new double[WINDOW_SECONDS];
+    expectedLostRecords = new double[WINDOW_SECONDS];
+    onsetProbability = new double[WINDOW_SECONDS];
+    double allLost = StrictMath.pow(observation.lossRate, messageRate);
     // When messages become rarer, an exporter that was always active may not be any more.
     double minIdle =
         trend.messageChange() < 0.7 ? StrictMath.exp(-messageRate * trend.messageChange()) : 0;

@@ -94,16 +94,18 @@ public final class Detector {
   private boolean isComplete;
 
   private boolean hasLearnedTraffic;
-  
-/** Absent in the evidence round. */
-private @Nullable DecodedCounts decoded;
 
-private @Nullable CountedWindow counted;
+  /** Absent in the evidence round. */
+  private @Nullable DecodedCounts decoded;
+
+  private @Nullable CountedWindow counted;
   private @Nullable Detection detection;
 
-  private record DecodedCounts(CounterMap statistics, GroupHistograms histograms, LinkCounts links) {}
+  private record DecodedCounts(
+      CounterMap statistics, GroupHistograms histograms, LinkCounts links) {}
 
-private record FilteredCounts(LinkCounts counts, LocalCoverage coverage, List<CandidateFilter.Hit> hits) {}
+  private record FilteredCounts(
+      LinkCounts counts, LocalCoverage coverage, List<CandidateFilter.Hit> hits) {}
 
   private record ExporterEstimates(Capacities capacities, SliceLatencies sliceLatencies) {}
 
@@ -164,11 +166,20 @@ private record FilteredCounts(LinkCounts counts, LocalCoverage coverage, List<Ca
     return nextModel;
   }
 
-  /** Decodes what needs no coverage. It must precede {@link #accept} of the same {@code summaries}. */
-public void readSummaries(List<BinaryReader> summaries) {
-decoded = Round.readFrom(summaries) == Round.COUNT ? new DecodedCounts(CountSummary.readStatistics(summaries), CountSummary.readHistograms(summaries), new LinkCounts(context.topology(), summaries, countQuery.traceSample())) : null; }
+  /**
+   * Decodes what needs no coverage. It must precede {@link #accept} of the same {@code summaries}.
+   */
+  public void readSummaries(List<BinaryReader> summaries) {
+    decoded =
+        Round.readFrom(summaries) == Round.COUNT
+            ? new DecodedCounts(
+                CountSummary.readStatistics(summaries),
+                CountSummary.readHistograms(summaries),
+                new LinkCounts(context.topology(), summaries, countQuery.traceSample()))
+            : null;
+  }
 
-/** Consumes a round's summaries and returns the next query, or null after the last round. */
+  /** Consumes a round's summaries and returns the next query, or null after the last round. */
   public byte @Nullable [] accept(List<BinaryReader> summaries, WindowCoverage coverage) {
     DecodedCounts counts = decoded;
     if (coverage.recordCount() == 0 || (!coverage.isComplete() && isWarmingUp())) {
@@ -187,25 +198,26 @@ decoded = Round.readFrom(summaries) == Round.COUNT ? new DecodedCounts(CountSumm
       return null;
     }
     isComplete = coverage.isComplete();
-    if (counts != null) { CounterMap statistics = counts.statistics;
-        if (!hasLearnedTraffic) {
-          learnTraffic(statistics, coverage);
-        }
-        if (countQuery.isSampleOnly()) {
-          countQuery = createCountQuery();
-          return countQuery.encode();
-        }
-        counted = filterLinks(counts, summaries, coverage);
-        return counted.encodeQuery(hashes.verifyModels(statistics));
+    if (counts != null) {
+      CounterMap statistics = counts.statistics;
+      if (!hasLearnedTraffic) {
+        learnTraffic(statistics, coverage);
       }
-      
-        detection =
-            concludeWindow(
-                EvidenceSummary.merge(summaries),
-                SwitchSummary.merge(summaries),
-                Objects.requireNonNull(
-                    counted, "the evidence summary arrived before the count summary"));
-        return null;
+      if (countQuery.isSampleOnly()) {
+        countQuery = createCountQuery();
+        return countQuery.encode();
+      }
+      counted = filterLinks(counts, summaries, coverage);
+      return counted.encodeQuery(hashes.verifyModels(statistics));
+    }
+
+    detection =
+        concludeWindow(
+            EvidenceSummary.merge(summaries),
+            SwitchSummary.merge(summaries),
+            Objects.requireNonNull(
+                counted, "the evidence summary arrived before the count summary"));
+    return null;
   }
 
   public Detection getDetection() {
@@ -255,9 +267,11 @@ decoded = Round.readFrom(summaries) == Round.COUNT ? new DecodedCounts(CountSumm
         hashes.createQuery(state.traffic().getRecordCount()));
   }
 
-  private CountedWindow filterLinks(DecodedCounts counts, List<BinaryReader> summaries, WindowCoverage coverage) {
-    CounterMap statistics = counts.statistics; GroupHistograms histograms = counts.histograms;
-    
+  private CountedWindow filterLinks(
+      DecodedCounts counts, List<BinaryReader> summaries, WindowCoverage coverage) {
+    CounterMap statistics = counts.statistics;
+    GroupHistograms histograms = counts.histograms;
+
     return parallelism.combineResults(
         () -> filterCounts(counts.links, new LocalCoverage(context.topology(), coverage)),
         () -> {
@@ -295,11 +309,12 @@ decoded = Round.readFrom(summaries) == Round.COUNT ? new DecodedCounts(CountSumm
 
   private FilteredCounts filterCounts(LinkCounts counts, LocalCoverage coverage) {
     Topology topology = context.topology();
-    
+
     model.adaptToWindow(
         counts, link -> isComplete || coverage.getPodCoverage(link) >= MIN_POD_COVERAGE);
     return new FilteredCounts(
-        counts, coverage,
+        counts,
+        coverage,
         CandidateFilter.filterLinks(topology, counts, model, state.baselines(), parallelism));
   }
 

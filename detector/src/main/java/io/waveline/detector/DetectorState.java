@@ -1,6 +1,5 @@
 package io.waveline.detector;
 
-import io.waveline.detector.sensitivity.LinkRotation;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.baseline.ExportProfile;
 import io.waveline.detector.baseline.FabricRates;
@@ -17,6 +16,7 @@ import io.waveline.detector.localization.HostAttachments;
 import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.scoring.PeerModel;
 import io.waveline.detector.scoring.ServicePorts;
+import io.waveline.detector.sensitivity.LinkRotation;
 import io.waveline.detector.topology.StaleIfindexes;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
@@ -43,7 +43,8 @@ record DetectorState(
     ReferenceBaselines references,
     RemovedBaselines removed,
     StoppedLinks stopped,
-    HostAttachments attachments, LinkRotation rotation) {
+    HostAttachments attachments,
+    LinkRotation rotation) {
 
   private static final Section PORTS = new Section("service_ports", 1);
   private static final Section TRAFFIC = new Section("recent_traffic", 1);
@@ -62,7 +63,7 @@ record DetectorState(
   private static final Section AUDITS = new Section("host_audits", 1);
   private static final Section REMOVED = new Section("removed_baselines", 1);
   private static final Section ROTATION = new Section("link_rotation", 1);
-private static final Section STOPPED = new Section("stopped_links", 3);
+  private static final Section STOPPED = new Section("stopped_links", 3);
 
   /** A new version must migrate it, or the open advisories would never be superseded. */
   private static final Section ADVISORIES = new Section("advisories", 1);
@@ -118,7 +119,10 @@ private static final Section STOPPED = new Section("stopped_links", 3);
                 .orElseGet(() -> new StoppedLinks(new BitSet(), new BitSet())),
             checkpoint
                 .readSection(ATTACHMENTS, HostAttachments::readFrom)
-                .orElseGet(HostAttachments::new), checkpoint.readSection(ROTATION, LinkRotation::readFrom).orElseGet(() -> new LinkRotation(previous.getLinkCount())));
+                .orElseGet(HostAttachments::new),
+            checkpoint
+                .readSection(ROTATION, LinkRotation::readFrom)
+                .orElseGet(() -> new LinkRotation(previous.getLinkCount())));
     state.removed.removeExpired(context.startMs());
     state.watchlist.switches = SwitchEvidence.readFrom(checkpoint);
     state.watchlist.ports.staleIfindexes =
@@ -159,7 +163,8 @@ private static final Section STOPPED = new Section("stopped_links", 3);
     checkpoint.writeSection(IFINDEXES, watchlist.ports.staleIfindexes::writeTo);
     watchlist.switches.writeTo(checkpoint);
     checkpoint.writeSection(REMOVED, removed::writeTo);
-    checkpoint.writeSection(STOPPED, stopped::writeTo); checkpoint.writeSection(ROTATION, rotation::writeTo);
+    checkpoint.writeSection(STOPPED, stopped::writeTo);
+    checkpoint.writeSection(ROTATION, rotation::writeTo);
     checkpoint.writeSection(ATTACHMENTS, attachments::writeTo);
     checkpoint.writeSection(HOSTS, hosts::writeTo);
     checkpoint.writeSection(REFERENCES, references::writeTo);
@@ -190,6 +195,8 @@ private static final Section STOPPED = new Section("stopped_links", 3);
         moved.baselines(),
         references.changeTopology(previous, current, moved.hosts()),
         removed,
-        stopped.changeTopology(previous, current), attachments, new LinkRotation(current.getLinkCount()));
+        stopped.changeTopology(previous, current),
+        attachments,
+        new LinkRotation(current.getLinkCount()));
   }
 }

@@ -1,11 +1,11 @@
 package io.waveline.detector;
 
-import io.waveline.detector.sensitivity.LinkRotation;
 import io.waveline.common.Windows;
 import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.localization.Positions;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.Severity;
+import io.waveline.detector.sensitivity.LinkRotation;
 import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.fabric.Topology;
 import io.waveline.window.Parallelism;
@@ -56,10 +56,15 @@ final class LinkClassifier {
 
   private record ClassifiedRange(StoppedLinks stopped, Map<Cause, BitSet> linksByCause) {}
 
-  /** @param unusualLinks those that lack most of their records in a direction, or are unobserved */
-private record WindowSums(float[] expectedByGroup, float[] observedByGroup, BitSet unusualLinks) {}
+  /**
+   * @param unusualLinks those that lack most of their records in a direction, or are unobserved
+   */
+  private record WindowSums(
+      float[] expectedByGroup, float[] observedByGroup, BitSet unusualLinks) {}
 
-private final WindowContext context; private final LinkRotation rotation; private final BitSet unusualLinks;
+  private final WindowContext context;
+  private final LinkRotation rotation;
+  private final BitSet unusualLinks;
   private final Topology topology;
   private final Observation observation;
   private final RecordCounts records;
@@ -114,7 +119,10 @@ private final WindowContext context; private final LinkRotation rotation; privat
         .flatMap(link -> IntStream.of(2 * link, 2 * link + 1))
         .map(topology::getSourceDevice)
         .forEach(maskedDevices::set);
-    expectedByGroup = sums.expectedByGroup; observedByGroup = sums.observedByGroup; unusualLinks = sums.unusualLinks; rotation = state.rotation();
+    expectedByGroup = sums.expectedByGroup;
+    observedByGroup = sums.observedByGroup;
+    unusualLinks = sums.unusualLinks;
+    rotation = state.rotation();
     minExpectedCount =
         computeMinExpectedCount(topology.getDirectedLinkCount())
             * observation.counts().getTraceStride();
@@ -142,16 +150,11 @@ private final WindowContext context; private final LinkRotation rotation; privat
       return UnmonitoredLinks.ofAll(
           topology.getLinkCount(), hasRecords ? Cause.INCOMPLETE_WINDOW : Cause.NO_RECORDS);
     }
-    int groupCount = 4 * topology.getSwitchCount(); WindowSums sums = new WindowSums(new float[groupCount], new float[groupCount], new BitSet());
+    int groupCount = 4 * topology.getSwitchCount();
+    WindowSums sums = new WindowSums(new float[groupCount], new float[groupCount], new BitSet());
     Function<StoppedLinks, LinkClassifier> createClassifier =
         stopped ->
-            new LinkClassifier(
-                observation,
-                records,
-                state,
-                positions,
-                showsLoss,
-                stopped, sums);
+            new LinkClassifier(observation, records, state, positions, showsLoss, stopped, sums);
     createClassifier.apply(state.stopped()).sumGroups();
     Parallelism parallelism = observation.parallelism();
     List<ClassifiedRange> ranges =
@@ -180,7 +183,8 @@ private final WindowContext context; private final LinkRotation rotation; privat
         * WINDOWS_PER_MINUTE;
   }
 
-  private void sumGroups() { unusualLinks.or(impairedLinks);
+  private void sumGroups() {
+    unusualLinks.or(impairedLinks);
     for (int link = 0; link < topology.getLinkCount(); link++) {
       loadCounts(link);
       // The flows of a drained link move to the others of its group.
@@ -188,20 +192,31 @@ private final WindowContext context; private final LinkRotation rotation; privat
       boolean isUnobserved = observation.isUnobserved(link);
       for (int direction = 0; direction < 2; direction++) {
         expectedByGroup[group + direction] += isUnobserved ? 0 : meanCounts[direction];
-        observedByGroup[group + direction] += observedCounts[direction]; if (isUnobserved || observedCounts[direction] <= STOPPED_SHARE * meanCounts[direction]) { unusualLinks.set(link); }
+        observedByGroup[group + direction] += observedCounts[direction];
+        if (isUnobserved || observedCounts[direction] <= STOPPED_SHARE * meanCounts[direction]) {
+          unusualLinks.set(link);
+        }
       }
     }
   }
 
   private Map<Cause, BitSet> findCauses(int firstLink, int endLink) {
     Map<Cause, BitSet> linksByCause = new EnumMap<>(Cause.class);
-    int group = -1; boolean isGroupUsual = false;
-for (int link = firstLink; link < endLink; link++) {
-if (getGroup(2 * link) != group) { group = getGroup(2 * link); isGroupUsual = isGroupUsual(link); }
-boolean isUsual = isGroupUsual && !unusualLinks.get(link);
-Cause cause;
-if (isUsual && rotation.isSteady(link)) { cause = showsLoss.test(link) ? null : Cause.UNDETECTABLE_LOSS; }
-else { cause = findCause(link); rotation.setSteady(link, isUsual && (cause == null || cause == Cause.UNDETECTABLE_LOSS)); }
+    int group = -1;
+    boolean isGroupUsual = false;
+    for (int link = firstLink; link < endLink; link++) {
+      if (getGroup(2 * link) != group) {
+        group = getGroup(2 * link);
+        isGroupUsual = isGroupUsual(link);
+      }
+      boolean isUsual = isGroupUsual && !unusualLinks.get(link);
+      Cause cause;
+      if (isUsual && rotation.isSteady(link)) {
+        cause = showsLoss.test(link) ? null : Cause.UNDETECTABLE_LOSS;
+      } else {
+        cause = findCause(link);
+        rotation.setSteady(link, isUsual && (cause == null || cause == Cause.UNDETECTABLE_LOSS));
+      }
 
       if ((cause == Cause.STOPPED_RECORDS || cause == Cause.ONE_DIRECTION) && isStandby(link)) {
         cause =
@@ -217,10 +232,17 @@ else { cause = findCause(link); rotation.setSteady(link, isUsual && (cause == nu
   }
 
   /** Returns whether this window gives no cause to the whole group of {@code link}. */
-private boolean isGroupUsual(int link) { int group = getGroup(2 * link);
-return !observation.isWarmingUp() && records.scored() > 0 && observation.coverage().isCovered(link) && !distrustedSwitches.get(topology.getSourceDevice(2 * link)) && !hasStopped(observedByGroup[group], expectedByGroup[group]) && !hasStopped(observedByGroup[group + 1], expectedByGroup[group + 1]); }
+  private boolean isGroupUsual(int link) {
+    int group = getGroup(2 * link);
+    return !observation.isWarmingUp()
+        && records.scored() > 0
+        && observation.coverage().isCovered(link)
+        && !distrustedSwitches.get(topology.getSourceDevice(2 * link))
+        && !hasStopped(observedByGroup[group], expectedByGroup[group])
+        && !hasStopped(observedByGroup[group + 1], expectedByGroup[group + 1]);
+  }
 
-private static UnmonitoredLinks groupLinks(Topology topology, List<ClassifiedRange> ranges) {
+  private static UnmonitoredLinks groupLinks(Topology topology, List<ClassifiedRange> ranges) {
     Map<Cause, BitSet> linksByCause = new EnumMap<>(Cause.class);
     for (ClassifiedRange range : ranges) {
       range.linksByCause.forEach(

@@ -1,23 +1,27 @@
 package io.waveline.detector.baseline;
 
-import java.util.Arrays;
-import java.util.BitSet;
+import static io.waveline.detector.baseline.LinkBaselines.CHUNK_ROWS;
+import static io.waveline.detector.baseline.LinkBaselines.SCALE;
+
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.LinkRows;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
-import static io.waveline.detector.baseline.LinkBaselines.CHUNK_ROWS;
-import static io.waveline.detector.baseline.LinkBaselines.SCALE;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /**
- * Adds one window to a range of {@link LinkBaselines}. Each step is a loop over a chunk without a branch,
- * because the compiler vectorizes only those.
+ * Adds one window to a range of {@link LinkBaselines}. Each step is a loop over a chunk without a
+ * branch, because the compiler vectorizes only those.
  */
 final class BaselineLearner {
   /** An outlier mean below this is forgotten, which keeps the columns of rare bands sparse. */
   private static final float MIN_OUTLIER_MEAN = 0.3f / FabricRates.MEMORY_WINDOWS;
 
-  /** Below 1, so that a lasting change of the fabric's traffic becomes the baseline in about an hour. */
+  /**
+   * Below 1, so that a lasting change of the fabric's traffic becomes the baseline in about an
+   * hour.
+   */
   private static final double RELATIVE_TRAFFIC_SHARE = 0.85;
 
   private static final double MIN_TRAFFIC_FACTOR = 0.1;
@@ -31,7 +35,8 @@ final class BaselineLearner {
   private final LinkCounts counts;
   private final BitSet frozenLinks;
 
-  // Traffic is learned relative to the fabric's, so that frozen baselines stay comparable in a surge.
+  // Traffic is learned relative to the fabric's, so that frozen baselines stay comparable in a
+  // surge.
   private final float arrivalScale;
   private final float loadScale;
 
@@ -44,8 +49,16 @@ final class BaselineLearner {
   private final float[] values = new float[CHUNK_ROWS];
   private final float[] means = new float[CHUNK_ROWS];
 
-  BaselineLearner(LinkBaselines baselines, Topology topology, LinkCounts counts, NullModel model, BitSet frozenLinks) {
-    this.baselines = baselines; this.topology = topology; this.counts = counts; this.frozenLinks = frozenLinks;
+  BaselineLearner(
+      LinkBaselines baselines,
+      Topology topology,
+      LinkCounts counts,
+      NullModel model,
+      BitSet frozenLinks) {
+    this.baselines = baselines;
+    this.topology = topology;
+    this.counts = counts;
+    this.frozenLinks = frozenLinks;
     arrivalScale = computeScale(model.getArrivalFactor());
     loadScale = computeScale(model.getLoadFactor());
   }
@@ -57,7 +70,8 @@ final class BaselineLearner {
   }
 
   private static float computeScale(double trafficFactor) {
-    return (float) StrictMath.pow(Math.max(MIN_TRAFFIC_FACTOR, trafficFactor), -RELATIVE_TRAFFIC_SHARE);
+    return (float)
+        StrictMath.pow(Math.max(MIN_TRAFFIC_FACTOR, trafficFactor), -RELATIVE_TRAFFIC_SHARE);
   }
 
   private void learnChunk(int firstRow, int rowCount) {
@@ -86,7 +100,10 @@ final class BaselineLearner {
     learnValues(LinkBaselines.UTILIZATION, firstRow, rowCount, 0);
   }
 
-  /** Sets what depends on a link's age and speed, for each run of equal ones. A frozen link gets a rate of 0 and keeps its age. */
+  /**
+   * Sets what depends on a link's age and speed, for each run of equal ones. A frozen link gets a
+   * rate of 0 and keeps its age.
+   */
   private void advanceAges(int firstLink, int linkCount) {
     int endLink = firstLink + linkCount;
     for (int start = firstLink, end; start < endLink; start = end) {
@@ -99,7 +116,12 @@ final class BaselineLearner {
       Arrays.fill(rates, from, to, isFrozen ? 0 : FabricRates.getLearningRate(age));
       Arrays.fill(surgeWeights, from, to, age < MIN_SURGE_AGE ? 0 : 1);
       Arrays.fill(arrivalScales, from, to, isRelative ? arrivalScale : 1);
-      Arrays.fill(utilizationScales, from, to, (isRelative ? loadScale : 1) / (float) LinkBaselines.getWindowCapacityBytes(topology, start));
+      Arrays.fill(
+          utilizationScales,
+          from,
+          to,
+          (isRelative ? loadScale : 1)
+              / (float) LinkBaselines.getWindowCapacityBytes(topology, start));
       if (!isFrozen && age < FabricRates.MEMORY_WINDOWS) {
         Arrays.fill(baselines.ages, start, end, (byte) (age + 1));
       }
@@ -111,7 +133,10 @@ final class BaselineLearner {
     double speedGbps = topology.getSpeedGbps(start);
     boolean isFrozen = frozenLinks.get(start);
     int end = start + 1;
-    while (end < endLink && baselines.getAge(end) == age && topology.getSpeedGbps(end) == speedGbps && frozenLinks.get(end) == isFrozen) {
+    while (end < endLink
+        && baselines.getAge(end) == age
+        && topology.getSpeedGbps(end) == speedGbps
+        && frozenLinks.get(end) == isFrozen) {
       end++;
     }
     return end;
@@ -122,7 +147,9 @@ final class BaselineLearner {
   }
 
   static void addValues(float[] sums, float[] addends) {
-    for (int index = 0; index < CHUNK_ROWS; index++) { sums[index] += addends[index]; }
+    for (int index = 0; index < CHUNK_ROWS; index++) {
+      sums[index] += addends[index];
+    }
   }
 
   /** A surge would outweigh all earlier windows, so its window is learned at a lower rate. */
@@ -136,7 +163,8 @@ final class BaselineLearner {
 
   private void convertToArrivals() {
     for (int index = 0; index < CHUNK_ROWS; index++) {
-      values[index] = LinkCounts.countArrivals(recordCounts[index], values[index]) * arrivalScales[index];
+      values[index] =
+          LinkCounts.countArrivals(recordCounts[index], values[index]) * arrivalScales[index];
     }
   }
 

@@ -117,7 +117,8 @@ public final class HostOffsets {
       double count = 0;
       double usual = 0;
       int portCount = topology.hasMultihomedHosts() ? topology.getPortCount(host) : 1;
-for (int port = 0; port < portCount; port++) { int cable = portCount == 1 ? directedLink : topology.getEgressLink(host, port) | direction;
+      for (int port = 0; port < portCount; port++) {
+        int cable = portCount == 1 ? directedLink : topology.getEgressLink(host, port) | direction;
         expected += rate * counts.estimateHostExposure(cable);
         count += countOutliers(counts, cable);
         usual += rate * baselines.getMeanExposure(cable, Severity.MILD);
@@ -145,7 +146,8 @@ for (int port = 0; port < portCount; port++) { int cable = portCount == 1 ? dire
                     MIN_OFFSET,
                     MAX_OFFSET);
       }
-      for (int port = 0; portCount > 1 && port < portCount; port++) { offsets[topology.getEgressLink(host, port) | direction] = offsets[directedLink];
+      for (int port = 0; portCount > 1 && port < portCount; port++) {
+        offsets[topology.getEgressLink(host, port) | direction] = offsets[directedLink];
       }
     }
   }

@@ -7,7 +7,6 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.LinkCounts;
-import io.waveline.detector.rounds.LinkRows;
 import io.waveline.detector.scoring.LinkSpeeds;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
@@ -35,8 +34,6 @@ public final class LinkBaselines {
 
   /** Extends the range of a half-precision float to a million records per window. */
   static final float SCALE = 16;
-
-  
 
   /** The directed links that are processed together; their temporary columns stay in the cache. */
   static final int CHUNK_ROWS = 2048;
@@ -91,16 +88,10 @@ public final class LinkBaselines {
     parallelism.forEachRange(
         2 * ages.length,
         2 * LINKS_PER_TASK,
-        (startRow, endRow) -> new BaselineLearner(this, topology, counts, model, frozenLinks).learnRows(startRow, endRow));
+        (startRow, endRow) ->
+            new BaselineLearner(this, topology, counts, model, frozenLinks)
+                .learnRows(startRow, endRow));
   }
-
-
-
-
-
-
-
-  
 
   /** Copies the baseline of {@code sourceLink}, exchanging its directions if {@code isReversed}. */
   public void copyLink(LinkBaselines source, int sourceLink, int targetLink, boolean isReversed) {
@@ -152,15 +143,15 @@ public final class LinkBaselines {
   }
 
   /** Reads the means over {@link #SCALE}. */
-void decodeMeans(int columnIndex, int firstRow, int rowCount, float[] chunk) { short[] column = means[columnIndex];
+  void decodeMeans(int columnIndex, int firstRow, int rowCount, float[] chunk) {
+    short[] column = means[columnIndex];
     for (int index = 0; index < rowCount; index++) {
       chunk[index] = Float.float16ToFloat(column[firstRow + index]);
     }
   }
 
-
-
-  void encodeMeans(int columnIndex, int firstRow, int rowCount, float[] chunk) { short[] column = means[columnIndex];
+  void encodeMeans(int columnIndex, int firstRow, int rowCount, float[] chunk) {
+    short[] column = means[columnIndex];
     for (int index = 0; index < rowCount; index++) {
       column[firstRow + index] = Float.floatToFloat16(chunk[index]);
     }

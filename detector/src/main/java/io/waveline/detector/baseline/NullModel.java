@@ -81,11 +81,11 @@ public final class NullModel {
   private int traceStride = 1;
   private int mildStride = 1;
   private final Int2ObjectOpenHashMap<double[]> tolerancesByLink = new Int2ObjectOpenHashMap<>();
-  
-/** The keys of {@link #tolerancesByLink}. */
-private final BitSet adaptedLinks = new BitSet();
 
-private double arrivalFactor = 1;
+  /** The keys of {@link #tolerancesByLink}. */
+  private final BitSet adaptedLinks = new BitSet();
+
+  private double arrivalFactor = 1;
   private double loadFactor = 1;
 
   public NullModel(
@@ -97,7 +97,8 @@ private double arrivalFactor = 1;
     for (int band = 0; band < BAND_COUNT; band++) {
       bandRates[band] = pooled.getBandRate(band);
     }
-    LinkScans.findExcesses(baselines, bandRates, MIN_EXCESS_EVIDENCE, parallelism).forEach(this::addExcess);
+    LinkScans.findExcesses(baselines, bandRates, MIN_EXCESS_EVIDENCE, parallelism)
+        .forEach(this::addExcess);
   }
 
   /** Returns the rate of {@code band} on a typical link, tolerance included. */
@@ -148,7 +149,8 @@ private double arrivalFactor = 1;
       }
     }
     own[Severity.SEVERE] = Math.max(own[Severity.SEVERE], own[Severity.MEDIUM]);
-    tolerancesByLink.put(link, own); adaptedLinks.set(link);
+    tolerancesByLink.put(link, own);
+    adaptedLinks.set(link);
   }
 
   /** Returns the standard deviation of the persistent relative error of host links' mild rates. */
@@ -221,9 +223,11 @@ private double arrivalFactor = 1;
         : Math.max(excessRates[band], excessRates[band + BAND_COUNT]);
   }
 
-  BitSet copyExcessLinks() { return (BitSet) excessLinks.clone(); }
+  BitSet copyExcessLinks() {
+    return (BitSet) excessLinks.clone();
+  }
 
-boolean hasExcess(int link) {
+  boolean hasExcess(int link) {
     return excessLinks.get(link);
   }
 
@@ -376,10 +380,14 @@ boolean hasExcess(int link) {
     return exposure > 0 ? (count - Math.sqrt(count)) / exposure : 0;
   }
 
-private void addExcess(int directedLink) {
-int link = directedLink >> 1;
-float[] rates = hasExcess(link) ? excessRatesByLink.get(link) : new float[2 * BAND_COUNT];
-if (estimateExcess(directedLink, rates)) { excessRatesByLink.put(link, rates); excessLinks.set(link); } }
+  private void addExcess(int directedLink) {
+    int link = directedLink >> 1;
+    float[] rates = hasExcess(link) ? excessRatesByLink.get(link) : new float[2 * BAND_COUNT];
+    if (estimateExcess(directedLink, rates)) {
+      excessRatesByLink.put(link, rates);
+      excessLinks.set(link);
+    }
+  }
 
   /**
    * Tests the baseline's outliers against the fabric's rate, less one so that no single flow

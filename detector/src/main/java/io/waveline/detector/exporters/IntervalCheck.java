@@ -206,6 +206,7 @@ final class IntervalCheck {
   }
 
   private static double computeMedian(List<Rack> racks, ToDoubleFunction<Rack> getValue) {
-    return OrderStatistics.selectValue(racks.stream().mapToDouble(getValue).toArray(), (racks.size() - 1) / 2);
+    return OrderStatistics.selectValue(
+        racks.stream().mapToDouble(getValue).toArray(), (racks.size() - 1) / 2);
   }
 }

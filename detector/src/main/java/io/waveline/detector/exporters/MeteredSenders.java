@@ -60,8 +60,10 @@ final class MeteredSenders {
 
   /** Returns {@link ExporterCorrection#meteredSenders}. */
   BitSet getSenders() {
-    if (previousSenders.isEmpty()) { return currentSenders; }
-BitSet senders = (BitSet) currentSenders.clone();
+    if (previousSenders.isEmpty()) {
+      return currentSenders;
+    }
+    BitSet senders = (BitSet) currentSenders.clone();
     senders.or(previousSenders);
     return senders;
   }

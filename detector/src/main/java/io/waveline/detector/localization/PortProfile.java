@@ -32,7 +32,14 @@ public final class PortProfile {
   public StaleIfindexes staleIfindexes = new StaleIfindexes();
 
   public void learnWindow(CounterMap statistics) {
-statistics.forEachCounter(Statistic.PORT_CHECK, (index, count) -> { if (count > 0 && PortCheck.isFailureIndex(index)) { countsBySwitch.putIfAbsent(index / PortCheck.COUNTER_COUNT, new float[PortCheck.COUNTER_COUNT]); } });
+    statistics.forEachCounter(
+        Statistic.PORT_CHECK,
+        (index, count) -> {
+          if (count > 0 && PortCheck.isFailureIndex(index)) {
+            countsBySwitch.putIfAbsent(
+                index / PortCheck.COUNTER_COUNT, new float[PortCheck.COUNTER_COUNT]);
+          }
+        });
     countsBySwitch.forEach(
         (device, counts) -> {
           for (int index = 0; index < counts.length; index++) {

@@ -10,10 +10,7 @@ import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -39,7 +36,6 @@ public record Observation(
     boolean isWarmingUp,
     Parallelism parallelism) {
   private static final double MIN_EVIDENCE_SHARE = 0.25;
-  
 
   public Topology getTopology() {
     return context.topology();
@@ -130,8 +126,6 @@ public record Observation(
     }
     return evidenceCount < MIN_EVIDENCE_SHARE * expectedCount;
   }
-
-  
 
   public boolean isRouted(int link) {
     return context.routing().isRouted(2 * link) || context.routing().isRouted(2 * link + 1);

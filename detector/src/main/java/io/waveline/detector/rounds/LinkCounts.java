@@ -16,8 +16,8 @@ import java.util.List;
 public final class LinkCounts {
   public static final int CHANNEL_COUNT = 4;
 
-/** See {@link LinkRows#LOAD}. */
-public static final float BYTES_PER_LOAD_UNIT = 0x1p10f;
+  /** See {@link LinkRows#LOAD}. */
+  public static final float BYTES_PER_LOAD_UNIT = 0x1p10f;
 
   private static final float WEIGHT_SCALE = 1f / LinkRows.FULL_WEIGHT;
 
@@ -25,7 +25,7 @@ public static final float BYTES_PER_LOAD_UNIT = 0x1p10f;
   private final int rowCount;
 
   /** By column of {@link LinkRows} and directed link. The deferred columns are empty. */
-private final float[][] table = new float[LinkRows.COLUMN_COUNT][];
+  private final float[][] table = new float[LinkRows.COLUMN_COUNT][];
 
   /**
    * The scored records with squared weights, of data and then of ACKs; empty without opaque hashes.
@@ -46,7 +46,8 @@ private final float[][] table = new float[LinkRows.COLUMN_COUNT][];
     traceStride = sample.stride();
     mildStride = sample.mildStride();
     rowCount = Math.ceilDiv(topology.getDirectedLinkCount(), BLOCK_ROWS) * BLOCK_ROWS;
-    Arrays.setAll(table, column -> new float[(LinkRows.DEFERRED_COLUMNS >> column & 1) == 0 ? rowCount : 0]);
+    Arrays.setAll(
+        table, column -> new float[(LinkRows.DEFERRED_COLUMNS >> column & 1) == 0 ? rowCount : 0]);
     RowBlocks blocks = new RowBlocks(readers);
     squares = new float[blocks.readBlock() ? 2 * rowCount : 0];
     for (boolean hasBlock = squares.length > 0; hasBlock; hasBlock = blocks.readBlock()) {
@@ -62,7 +63,9 @@ private final float[][] table = new float[LinkRows.COLUMN_COUNT][];
       }
       moveBlock(blocks, 1);
     }
-    untracedAmbiguousCounts = Arrays.copyOf(table[LinkRows.UNTRACED_AMBIGUOUS], 2 * topology.getHostLinkCount()); Arrays.fill(table[LinkRows.UNTRACED_AMBIGUOUS], 0, untracedAmbiguousCounts.length, 0);
+    untracedAmbiguousCounts =
+        Arrays.copyOf(table[LinkRows.UNTRACED_AMBIGUOUS], 2 * topology.getHostLinkCount());
+    Arrays.fill(table[LinkRows.UNTRACED_AMBIGUOUS], 0, untracedAmbiguousCounts.length, 0);
     if (traceStride > 1) {
       addUntracedRecords(2 * topology.getHostLinkCount(), LinkRows.SCORED, 0);
       addUntracedRecords(2 * topology.getHostLinkCount(), LinkRows.ACK_SCORED, rowCount);
@@ -116,9 +119,15 @@ private final float[][] table = new float[LinkRows.COLUMN_COUNT][];
         getRow(link, channel), (channel < 2 ? LinkRows.OUTLIERS : LinkRows.ACK_OUTLIERS) + band);
   }
 
-public float getArrivalCount(int directedLink) { return countArrivals(getValue(directedLink, LinkRows.SCORED) + getValue(directedLink, LinkRows.UNSCORED), getValue(directedLink, LinkRows.NON_ARRIVALS)); }
+  public float getArrivalCount(int directedLink) {
+    return countArrivals(
+        getValue(directedLink, LinkRows.SCORED) + getValue(directedLink, LinkRows.UNSCORED),
+        getValue(directedLink, LinkRows.NON_ARRIVALS));
+  }
 
-public static float countArrivals(float recordCount, float nonArrivalCount) { return Math.max(0, recordCount - nonArrivalCount); }
+  public static float countArrivals(float recordCount, float nonArrivalCount) {
+    return Math.max(0, recordCount - nonArrivalCount);
+  }
 
   public float getLoadBytes(int directedLink) {
     return getValue(directedLink, LinkRows.LOAD) * BYTES_PER_LOAD_UNIT;
@@ -132,8 +141,13 @@ public static float countArrivals(float recordCount, float nonArrivalCount) { re
     return Math.sqrt(getDeferredValue(directedLink, LinkRows.LOAD_VARIANCE)) * 0x1p20;
   }
 
-  /** Returns a column of {@link LinkRows} by directed link, for a pass over many. Callers do not modify it. */
-public float[] getColumn(int column) { return table[column]; }
+  /**
+   * Returns a column of {@link LinkRows} by directed link, for a pass over many. Callers do not
+   * modify it.
+   */
+  public float[] getColumn(int column) {
+    return table[column];
+  }
 
   /** Takes the {@link EvidenceSummary#getDeferredCounts} of the sorted candidate {@code links}. */
   public void setDeferredCounts(int[] links, CounterMap counts) {
@@ -164,7 +178,8 @@ public float[] getColumn(int column) { return table[column]; }
    * Turns the estimates into posterior means under a flat prior. A sparse link whose sample happens
    * to hold only outliers would otherwise seem to slow all of its flows.
    */
-  private void addUntracedRecords(int firstRow, int column, int squaresOffset) { float[] values = table[column];
+  private void addUntracedRecords(int firstRow, int column, int squaresOffset) {
+    float[] values = table[column];
     for (int row = firstRow; row < rowCount; row++) {
       float scored = values[row];
       if (scored > 0) {
@@ -182,7 +197,11 @@ public float[] getColumn(int column) { return table[column]; }
     addColumn(blocks, LinkRows.ACK_SCORED, scale, squares, rowCount);
   }
 
-private void moveBlock(RowBlocks blocks, float scale) { for (int column = 0; column < LinkRows.COLUMN_COUNT; column++) { blocks.moveValues(column, scale, table[column]); } }
+  private void moveBlock(RowBlocks blocks, float scale) {
+    for (int column = 0; column < LinkRows.COLUMN_COUNT; column++) {
+      blocks.moveValues(column, scale, table[column]);
+    }
+  }
 
   private static void addColumn(
       RowBlocks blocks, int column, float scale, float[] target, int columnOffset) {

@@ -1,6 +1,5 @@
 package io.waveline.detector.scoring;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static io.waveline.detector.scoring.LogThroughput.BIN_COUNT;
 import static io.waveline.detector.scoring.LogThroughput.UNITS_PER_BIN;
 import static io.waveline.detector.scoring.LogThroughput.addShifted;
@@ -9,6 +8,7 @@ import static io.waveline.detector.scoring.LogThroughput.sumCounts;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Estimates the healthy density of a group's log throughput. A small group has not seen its rare

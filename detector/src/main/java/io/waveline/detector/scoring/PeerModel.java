@@ -1,6 +1,5 @@
 package io.waveline.detector.scoring;
 
-import io.waveline.window.Parallelism;
 import static io.waveline.detector.scoring.Densities.CENTER_BIN;
 import static io.waveline.detector.scoring.LogThroughput.BIN_COUNT;
 import static io.waveline.detector.scoring.LogThroughput.UNITS_PER_BIN;
@@ -12,6 +11,7 @@ import static io.waveline.detector.scoring.LogThroughput.sumCounts;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.window.Parallelism;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -43,7 +43,8 @@ public final class PeerModel {
   private static final float MIN_LIMITED_RETENTION = 0.85f;
 
   private static final double SIGN_TEST_DEVIATIONS = 4;
-  private static final int MAX_BORROW_DISTANCE = 3; private static final int GROUPS_PER_TASK = 256;
+  private static final int MAX_BORROW_DISTANCE = 3;
+  private static final int GROUPS_PER_TASK = 256;
 
   private final TreeMap<Long, float[]> groups = new TreeMap<>();
 
@@ -59,9 +60,11 @@ public final class PeerModel {
   private final Map<Long, ThroughputDistribution> distributions = new ConcurrentHashMap<>();
 
   /** Ranks the pooled windows, with lower thresholds where the latest had a general slowdown. */
-  public ThresholdTable createThresholds() { return createThresholds(Parallelism.NONE); }
+  public ThresholdTable createThresholds() {
+    return createThresholds(Parallelism.NONE);
+  }
 
-public ThresholdTable createThresholds(Parallelism parallelism) {
+  public ThresholdTable createThresholds(Parallelism parallelism) {
     Densities densities = new Densities();
     TreeMap<Long, float[]> pools = new TreeMap<>();
     groups.forEach(
@@ -74,8 +77,13 @@ public ThresholdTable createThresholds(Parallelism parallelism) {
           }
         });
     List<Ranking> rankings = new ArrayList<>();
-List<Map.Entry<Long, float[]>> entries = List.copyOf(groups.entrySet());
-parallelism.mapRanges(entries.size(), GROUPS_PER_TASK, (start, end) -> rankGroups(entries.subList(start, end), densities)).forEach(rankings::addAll);
+    List<Map.Entry<Long, float[]>> entries = List.copyOf(groups.entrySet());
+    parallelism
+        .mapRanges(
+            entries.size(),
+            GROUPS_PER_TASK,
+            (start, end) -> rankGroups(entries.subList(start, end), densities))
+        .forEach(rankings::addAll);
     pools.forEach(
         (key, histogram) -> {
           if (sumCounts(histogram) >= PREFERRED_RECORD_COUNT) {
@@ -106,11 +114,19 @@ parallelism.mapRanges(entries.size(), GROUPS_PER_TASK, (start, end) -> rankGroup
     return merged;
   }
 
-  private List<Ranking> rankGroups(List<Map.Entry<Long, float[]>> entries, Densities densities) { List<Ranking> rankings = new ArrayList<>();
-for (Map.Entry<Long, float[]> entry : entries) { long key = entry.getKey(); float[] widened = borrowFromNeighbors(key, addNewConnections(key, entry.getValue()));
-if (sumCounts(widened) >= MIN_RECORD_COUNT) { rankings.add(rankGroup(key, densities.estimateDensity(key, widened), widened)); } } return rankings; }
+  private List<Ranking> rankGroups(List<Map.Entry<Long, float[]>> entries, Densities densities) {
+    List<Ranking> rankings = new ArrayList<>();
+    for (Map.Entry<Long, float[]> entry : entries) {
+      long key = entry.getKey();
+      float[] widened = borrowFromNeighbors(key, addNewConnections(key, entry.getValue()));
+      if (sumCounts(widened) >= MIN_RECORD_COUNT) {
+        rankings.add(rankGroup(key, densities.estimateDensity(key, widened), widened));
+      }
+    }
+    return rankings;
+  }
 
-private Ranking rankGroup(long key, float[] density, float[] histogram) {
+  private Ranking rankGroup(long key, float[] density, float[] histogram) {
     return new Ranking(
         key,
         density,

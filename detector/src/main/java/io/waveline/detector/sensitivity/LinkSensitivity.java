@@ -32,21 +32,30 @@ public final class LinkSensitivity {
   private final Observation observation;
   private final LossResponse response;
   private final IntToDoubleFunction sampledLosses;
-  private final double minEvidence; private final LinkRotation rotation;
+  private final double minEvidence;
+  private final LinkRotation rotation;
 
   /**
-   * Advances {@code rotation}. {@code sampledLosses} returns the smallest loss that the sampled ACKs of a directed link show.
+   * Advances {@code rotation}. {@code sampledLosses} returns the smallest loss that the sampled
+   * ACKs of a directed link show.
    */
   public LinkSensitivity(
-      Observation observation, ThresholdTable thresholds, IntToDoubleFunction sampledLosses, LinkRotation rotation) { this.rotation = rotation;
+      Observation observation,
+      ThresholdTable thresholds,
+      IntToDoubleFunction sampledLosses,
+      LinkRotation rotation) {
+    this.rotation = rotation;
     this.observation = observation;
     this.sampledLosses = sampledLosses;
     response = new LossResponse(observation.peers(), thresholds);
-    minEvidence = Hypotheses.computeThreshold(observation.getTopology()); rotation.advanceRange(this::findStep, observation.parallelism());
+    minEvidence = Hypotheses.computeThreshold(observation.getTopology());
+    rotation.advanceRange(this::findStep, observation.parallelism());
   }
 
   /** Returns whether the loss of {@link DetectableLosses#MAX_MONITORED_STEP} would be named. */
-public boolean isMonitored(int link) { return rotation.getStep(link) <= DetectableLosses.MAX_MONITORED_STEP; }
+  public boolean isMonitored(int link) {
+    return rotation.getStep(link) <= DetectableLosses.MAX_MONITORED_STEP;
+  }
 
   public DetectableLosses createReport() {
     int linkCount = observation.getTopology().getLinkCount();

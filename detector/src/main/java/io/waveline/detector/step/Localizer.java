@@ -1,11 +1,11 @@
 package io.waveline.detector.step;
 
-import io.waveline.coverage.StreamTally;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.common.LittleEndian;
 import io.waveline.coverage.CoverageEstimator;
+import io.waveline.coverage.StreamTally;
 import io.waveline.coverage.WindowCoverage;
 import io.waveline.detector.Detection;
 import io.waveline.detector.Detector;
@@ -141,7 +141,13 @@ public final class Localizer {
             ? List.of(new BinaryReader(new WindowWorker(context, List.of()).answer(query)))
             : summaries.stream().map(BinaryReader::new).toList();
     InputSummary input = Summaries.readInput(readers);
-    parallelism.runTasks(() -> { if (input != null) { acceptInput(input); } }, () -> detector.readSummaries(readers));
+    parallelism.runTasks(
+        () -> {
+          if (input != null) {
+            acceptInput(input);
+          }
+        },
+        () -> detector.readSummaries(readers));
     Objects.requireNonNull(coverage, "a later summary arrived before the first round's");
     byte[] nextQuery = detector.accept(readers, coverage);
     if (nextQuery == null) {
@@ -152,12 +158,15 @@ public final class Localizer {
   }
 
   private void acceptInput(InputSummary input) {
-input.messageDigest().writeTo(digestInput); sflowHistory.addWindow(input.changedAgents()); rejected = input.rejected();
-List<StreamTally> tallies = input.decodeTallies(parallelism);
-emptyWindowCount = tallies.isEmpty() ? emptyWindowCount + 1 : 0;
-coverage = coverageEstimator.advance(context, tallies, input.remoteRecords(), parallelism); }
+    input.messageDigest().writeTo(digestInput);
+    sflowHistory.addWindow(input.changedAgents());
+    rejected = input.rejected();
+    List<StreamTally> tallies = input.decodeTallies(parallelism);
+    emptyWindowCount = tallies.isEmpty() ? emptyWindowCount + 1 : 0;
+    coverage = coverageEstimator.advance(context, tallies, input.remoteRecords(), parallelism);
+  }
 
-public boolean isDone() {
+  public boolean isDone() {
     return result != null;
   }
 

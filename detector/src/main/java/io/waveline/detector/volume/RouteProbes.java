@@ -1,7 +1,5 @@
 package io.waveline.detector.volume;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.FlowKey;
@@ -9,7 +7,9 @@ import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.tracing.LinkBundle;
 import io.waveline.fabric.tracing.Tracer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -31,7 +31,7 @@ final class RouteProbes {
   private final Random random = new Random(1);
 
   private final Map<Integer, int[]> lowerDevicesBySwitch = new HashMap<>();
-private final List<FlowKey> probes;
+  private final List<FlowKey> probes;
 
   RouteProbes(RoutingView routing, int directedLink) {
     this.directedLink = directedLink;
@@ -102,5 +102,10 @@ private final List<FlowKey> probes;
         : drawHostBelow(lowerDevices[random.nextInt(lowerDevices.length)]);
   }
 
-private int[] listLowerDevices(int device) { return IntStream.range(0, topology.getPortCount(device)).map(port -> topology.getTargetDevice(topology.getEgressLink(device, port))).filter(neighbor -> topology.getTier(neighbor) < topology.getTier(device)).toArray(); }
+  private int[] listLowerDevices(int device) {
+    return IntStream.range(0, topology.getPortCount(device))
+        .map(port -> topology.getTargetDevice(topology.getEgressLink(device, port)))
+        .filter(neighbor -> topology.getTier(neighbor) < topology.getTier(device))
+        .toArray();
+  }
 }
