@@ -90,3 +90,26 @@ With all three, a member that loses power during the congestion has lost its sha
 Once copies stayed within a site, this workload saturated the links only briefly, and pings seldom showed congestion. In seed 1 a sender then reported two healthy owners
 as unreachable, 8 s after the restart, and both were excluded. Within 20 s of an election, one late ping on any link now counts as congestion. A cut link loses pings
 and delays none, so it does not start this.
+
+## A backlog that was sent more than once
+
+With the full load restored, the links were 80% to 97% busy, but one carried about 38 MB of batches where 33 MB were needed. A trace of the batches showed two causes:
+
+- A restarted node reported the former attempt with room for 32 windows, and answered each batch with Retry. Senders filled each connection with 1.25 MB of those, so nothing
+  was delivered for 15 s. Such a node now accepts no window.
+- A sender that replaced a silent connection sent all its batches again, even with receipts. It now keeps these, and states its id, so that the node answers on the new connection.
+
+| Change, at 30% drops | Seeds | Unpublished windows after 120 s |
+| --- | --- | --- |
+| None, with the experiments' dispatch order | 1 to 8 | 0, 0, 0, 2, 8, 3, 4, 0 |
+| One connection for each site sends at a time. The links were only about 80% busy | 1 to 8 | 4, 2, 5, 5, 3, 2, 8, 3 |
+| No connection sends four windows ahead of another | 1 to 8 | 16, 9, 3, 0, 0, 0, 0, 10 |
+| Receipts are kept, as a prototype without answers | 1 to 8 | 0, 0, 0, 0, 0, 0, 5, 0 |
+| The last two together | 1 to 8 | 22, 1, 0, 0, 0, 0, 0, 0 |
+| **Receipts are kept** | 11 to 22 | 9, 2, and ten times 0 |
+| Also **restarted nodes accept nothing**, and a backlog's connection is replaced after 3.5 s, which was removed again | 31 to 42 | 9, 5, 2, and nine times 0 |
+
+The second fix removes the 15 s, but its gain on this figure is within the noise.
+
+**Stalled members.** During congestion, a report now counts if it is repeated 12 s later with no commit in between. Counting any two reports of senders excluded healthy owners,
+so those must be continuous. The test allows 75 s for the exclusion.

@@ -36,6 +36,23 @@ The event loops spend a third of their time in code that is not yet optimized, a
 
 A fixed, pre-touched heap of 4 GiB left the collector at 61 ns, and the first windows as late as before, so it did not become the default. A fixed heap with 16 MiB regions took 79 ns.
 
+## Fewer passes
+
+Two profiles of `compare-udp medium 260` on four saturated cores of a Xeon, in ns a record. **The first overstates the receiving and decoding by up to a third**, because a quarter of
+its datagrams were late or dropped, and the machine was busier. The changes were not timed one by one.
+
+| Change | Where it shows | Before | After |
+| --- | --- | --- | --- |
+| The decoder's thread reads the sockets, and a standby thread only if that is 8 ms late | Receiver and intake threads | 239 | 138 |
+| Messages are written into their chunk's array, which is not concatenated or scanned again | Part of the row above | 16 | 3 |
+| An owner reads a batch into its final array, and a holder into pooled blocks | The nodes' event loops | 147 | 108 |
+| The same | The nodes' collectors | 54 | 38 |
+| An embedded relay passes its arrays to the owner | Not measured | | |
+
+In the second profile the relay takes 194 ns in all, and the nodes' loops, disks and collectors 172. The goal for their sum was 150. Analysis took 731, and the nodes' compilers 346.
+A single thread without a standby was rejected: a cold decoder or a stalled disk would overflow the sockets. Holders that keep the socket's buffers would save an estimated 5 ns more,
+but their direct memory would depend on the sizes of the reads.
+
 ## Not built
 
 | Option | Reason |
@@ -50,5 +67,5 @@ With 20,000 exporters nfcapd kept under a tenth of the records, at 0.15M to 0.2M
 ## Next
 
 1. The analysis is over half of the time, and compilation an eighth of a short run.
-2. A frame is copied to the heap, and its batch out of it again. Holders could write from the socket's buffer.
+2. A sender still copies each message twice to form its batch, at about 5 ns.
 3. The relay looks an exporter up three times, and the owner once, at about 3 ns each.
