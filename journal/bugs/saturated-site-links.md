@@ -108,8 +108,9 @@ With the full load restored, the links were 80% to 97% busy, but one carried abo
 | The last two together | 1 to 8 | 22, 1, 0, 0, 0, 0, 0, 0 |
 | **Receipts are kept** | 11 to 22 | 9, 2, and ten times 0 |
 | Also **restarted nodes accept nothing**, and a backlog's connection is replaced after 3.5 s, which was removed again | 31 to 42 | 9, 5, 2, and nine times 0 |
+| The final code | 51 to 62 | 9, 1, and ten times 0 |
 
-The second fix removes the 15 s, but its gain on this figure is within the noise.
+The gain from restarted nodes that accept nothing is within the noise of this figure.
 
 **Stalled members.** During congestion, a report now counts if it is repeated 12 s later with no commit in between. Counting any two reports of senders excluded healthy owners,
 so those must be continuous. The test allows 75 s for the exclusion.
