@@ -368,7 +368,12 @@ class ExporterBehaviorTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "detector E9", message = "alarms of a fault of 30 s")
+  @ExpectedFailure(bug = "detector E9", message = "alarms of a fault of 20 s")
+  void namesAFaultOfTwentySecondsDespiteALongTimeout() {
+    assertShortFaultIsNamed(4);
+  }
+
+  @Test
   void namesAFaultOfHalfAMinuteDespiteALongTimeout() {
     assertShortFaultIsNamed(6);
   }
