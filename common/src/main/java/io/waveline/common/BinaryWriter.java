@@ -92,9 +92,7 @@ public final class BinaryWriter {
 
   public <T> BinaryWriter writeList(Collection<T> elements, BiConsumer<T, BinaryWriter> encoder) {
     writeVarLong(elements.size());
-    if (!elements.isEmpty()) {
-      elements.forEach(element -> encoder.accept(element, this));
-    }
+    elements.forEach(element -> encoder.accept(element, this));
     return this;
   }
 

@@ -18,27 +18,19 @@ final class ExporterStreams {
   /** A stream may lose this many messages while it moves to a new port. */
   private static final int MAX_MOVE_GAP_MESSAGES = 64;
 
-  private final List<StreamModel> models;
-
-  /** Changes {@code models} in place. */
-  ExporterStreams(List<StreamModel> models) {
-    this.models = models;
-  }
+  final List<StreamModel> models = new ArrayList<>(1);
 
   /**
-   * Adds to {@code deliveries} the stream of each counter in {@code tallies}, which are sorted by
-   * domain and port.
+   * Returns the stream of each counter in {@code tallies}, which are sorted by domain and port.
    *
    * @param onJoined receives each source whose stream has turned out to be part of another one
    */
-  void matchTallies(
-      List<StreamTally> tallies, Consumer<Source> onJoined, List<Delivery> deliveries) {
+  List<Delivery> matchTallies(List<StreamTally> tallies, Consumer<Source> onJoined) {
     if (tallies.size() == 1 && models.size() == 1 && findModel(tallies.getFirst()) != null) {
-      deliveries.add(new Delivery(models.getFirst(), tallies.getFirst()));
-      return;
+      return List.of(new Delivery(models.getFirst(), tallies.getFirst()));
     }
     List<StreamModel> previousModels = List.copyOf(models);
-
+    List<Delivery> deliveries = new ArrayList<>(1);
     for (StreamTally tally : joinStreams(tallies)) {
       StreamModel model = findModel(tally);
       if (model == null) {
@@ -53,6 +45,7 @@ final class ExporterStreams {
         onJoined.accept(model.getSource());
       }
     }
+    return deliveries;
   }
 
   /** An idle exporter that restarts on a new port sends no record by which to recognize it. */

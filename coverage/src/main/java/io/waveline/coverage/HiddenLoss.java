@@ -1,6 +1,5 @@
 package io.waveline.coverage;
 
-import io.waveline.common.OrderStatistics;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,6 +104,7 @@ final class HiddenLoss {
   }
 
   static double findMedian(DoubleStream values) {
-    return OrderStatistics.selectMedian(values.toArray());
+    double[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
   }
 }

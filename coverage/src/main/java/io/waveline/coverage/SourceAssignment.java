@@ -3,6 +3,7 @@ package io.waveline.coverage;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Assigns the streams of one exporter to its {@link Source sources}.
@@ -22,10 +23,10 @@ final class SourceAssignment {
 
   private final List<StreamModel> established;
   private final List<Delivery> deliveries;
-  private final List<ActivityModel> models;
+  private final Map<Source, ActivityModel> models;
 
   SourceAssignment(
-      List<StreamModel> streams, List<Delivery> deliveries, List<ActivityModel> models) {
+      List<StreamModel> streams, List<Delivery> deliveries, Map<Source, ActivityModel> models) {
     this.established = streams.stream().filter(StreamModel::isEstablished).toList();
     this.deliveries =
         deliveries.stream().filter(delivery -> delivery.tally.activeMessageCount > 0).toList();
@@ -38,13 +39,16 @@ final class SourceAssignment {
       return;
     }
     BitSet usedIndexes = new BitSet();
-    models.forEach(model -> usedIndexes.set(model.source.index()));
+    for (int index = 0; index < MAX_SOURCE_COUNT; index++) {
+      usedIndexes.set(
+          index, models.containsKey(new Source(deliveries.getFirst().tally.key.exporter(), index)));
+    }
     assignNewStreams(usedIndexes);
     established.forEach(stream -> usedIndexes.set(stream.sourceIndex));
     for (Delivery delivery : deliveries) {
       int freeIndex = usedIndexes.nextClearBit(0);
       if (freeIndex < MAX_SOURCE_COUNT && hasConcurrentSibling(delivery.stream)) {
-        models.removeIf(model -> model.source.index() == delivery.stream.sourceIndex);
+        models.remove(delivery.stream.getSource());
         delivery.stream.sourceIndex = freeIndex;
         usedIndexes.set(freeIndex);
       }

@@ -14,10 +14,9 @@ public record StreamKey(IpAddress exporter, int protocol, long domain, int sourc
     return new StreamKey(exporter, protocol, domain, port);
   }
 
-  /** Compares only the exporters and the protocols. */
-  int compareProtocols(StreamKey other) {
-    int order = exporter.compareTo(other.exporter);
-    return order != 0 ? order : Integer.compare(protocol, other.protocol);
+  /** Returns the key that all streams of this exporter and protocol share. */
+  StreamKey toProtocolKey() {
+    return new StreamKey(exporter, protocol, 0, 0);
   }
 
   public static StreamKey readFrom(BinaryReader reader) {
@@ -40,7 +39,8 @@ public record StreamKey(IpAddress exporter, int protocol, long domain, int sourc
 
   @Override
   public int compareTo(StreamKey other) {
-    int order = compareProtocols(other);
+    int order = exporter.compareTo(other.exporter);
+    order = order != 0 ? order : Integer.compare(protocol, other.protocol);
     order = order != 0 ? order : Long.compare(domain, other.domain);
     return order != 0 ? order : Integer.compare(sourcePort, other.sourcePort);
   }

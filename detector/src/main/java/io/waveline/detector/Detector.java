@@ -94,18 +94,10 @@ public final class Detector {
   private boolean isComplete;
 
   private boolean hasLearnedTraffic;
-
-  /** Absent in the evidence round. */
-  private @Nullable DecodedCounts decoded;
-
   private @Nullable CountedWindow counted;
   private @Nullable Detection detection;
 
-  private record DecodedCounts(
-      CounterMap statistics, GroupHistograms histograms, LinkCounts links) {}
-
-  private record FilteredCounts(
-      LinkCounts counts, LocalCoverage coverage, List<CandidateFilter.Hit> hits) {}
+  private record FilteredCounts(LinkCounts counts, List<CandidateFilter.Hit> hits) {}
 
   private record ExporterEstimates(Capacities capacities, SliceLatencies sliceLatencies) {}
 
@@ -166,29 +158,16 @@ public final class Detector {
     return nextModel;
   }
 
-  /**
-   * Decodes what needs no coverage. It must precede {@link #accept} of the same {@code summaries}.
-   */
-  public void readSummaries(List<BinaryReader> summaries) {
-    decoded =
-        Round.readFrom(summaries) == Round.COUNT
-            ? new DecodedCounts(
-                CountSummary.readStatistics(summaries),
-                CountSummary.readHistograms(summaries),
-                new LinkCounts(context.topology(), summaries, countQuery.traceSample()))
-            : null;
-  }
-
   /** Consumes a round's summaries and returns the next query, or null after the last round. */
   public byte @Nullable [] accept(List<BinaryReader> summaries, WindowCoverage coverage) {
-    DecodedCounts counts = decoded;
+    Round round = Round.readFrom(summaries);
     if (coverage.recordCount() == 0 || (!coverage.isComplete() && isWarmingUp())) {
       // Such a window feeds neither evidence, baselines nor recovery.
       state.watchlist().lastEmptyWindowEndMs = context.getEndMs();
       state
           .exports()
           .getExporters()
-          .learnUnknownLoads(Objects.requireNonNull(counts).statistics, context.topology());
+          .learnUnknownLoads(CountSummary.readStatistics(summaries), context.topology());
       detection =
           new Detection(
               List.of(),
@@ -198,26 +177,29 @@ public final class Detector {
       return null;
     }
     isComplete = coverage.isComplete();
-    if (counts != null) {
-      CounterMap statistics = counts.statistics;
-      if (!hasLearnedTraffic) {
-        learnTraffic(statistics, coverage);
+    return switch (round) {
+      case COUNT -> {
+        CounterMap statistics = CountSummary.readStatistics(summaries);
+        if (!hasLearnedTraffic) {
+          learnTraffic(statistics, coverage);
+        }
+        if (countQuery.isSampleOnly()) {
+          countQuery = createCountQuery();
+          yield countQuery.encode();
+        }
+        counted = filterLinks(statistics, summaries, coverage);
+        yield counted.encodeQuery(hashes.verifyModels(statistics));
       }
-      if (countQuery.isSampleOnly()) {
-        countQuery = createCountQuery();
-        return countQuery.encode();
+      case EVIDENCE -> {
+        detection =
+            concludeWindow(
+                EvidenceSummary.merge(summaries),
+                SwitchSummary.merge(summaries),
+                Objects.requireNonNull(
+                    counted, "the evidence summary arrived before the count summary"));
+        yield null;
       }
-      counted = filterLinks(counts, summaries, coverage);
-      return counted.encodeQuery(hashes.verifyModels(statistics));
-    }
-
-    detection =
-        concludeWindow(
-            EvidenceSummary.merge(summaries),
-            SwitchSummary.merge(summaries),
-            Objects.requireNonNull(
-                counted, "the evidence summary arrived before the count summary"));
-    return null;
+    };
   }
 
   public Detection getDetection() {
@@ -254,7 +236,7 @@ public final class Detector {
         state.hosts().quantizeOffsets(),
         exports.getExporters().createCorrections(topology),
         state.ports().selectPorts(),
-        state.peers().createThresholds(parallelism),
+        state.peers().createThresholds(),
         maskedLinks,
         state.watchlist().findSampledHostLinks(topology),
         exports.findDistrustedSwitches(),
@@ -268,12 +250,11 @@ public final class Detector {
   }
 
   private CountedWindow filterLinks(
-      DecodedCounts counts, List<BinaryReader> summaries, WindowCoverage coverage) {
-    CounterMap statistics = counts.statistics;
-    GroupHistograms histograms = counts.histograms;
-
+      CounterMap statistics, List<BinaryReader> summaries, WindowCoverage coverage) {
+    GroupHistograms histograms = CountSummary.readHistograms(summaries);
+    LocalCoverage localCoverage = new LocalCoverage(context.topology(), coverage);
     return parallelism.combineResults(
-        () -> filterCounts(counts.links, new LocalCoverage(context.topology(), coverage)),
+        () -> filterCounts(summaries, localCoverage),
         () -> {
           state.peers().measureShifts(histograms);
           return learnExporters(statistics, coverage);
@@ -289,7 +270,7 @@ public final class Detector {
                   countQuery.hostOffsets(),
                   countQuery.maskedLinks(),
                   countQuery.watchedLinks(),
-                  filtered.coverage,
+                  localCoverage,
                   new UnknownRoutes(context, statistics),
                   exporters.capacities,
                   exporters.sliceLatencies,
@@ -307,14 +288,13 @@ public final class Detector {
         });
   }
 
-  private FilteredCounts filterCounts(LinkCounts counts, LocalCoverage coverage) {
+  private FilteredCounts filterCounts(List<BinaryReader> summaries, LocalCoverage coverage) {
     Topology topology = context.topology();
-
+    LinkCounts counts = new LinkCounts(topology, summaries, countQuery.traceSample());
     model.adaptToWindow(
         counts, link -> isComplete || coverage.getPodCoverage(link) >= MIN_POD_COVERAGE);
     return new FilteredCounts(
         counts,
-        coverage,
         CandidateFilter.filterLinks(topology, counts, model, state.baselines(), parallelism));
   }
 
@@ -374,7 +354,7 @@ public final class Detector {
         .ports
         .staleIfindexes
         .advanceWindow(switches.mismatches(), context.topology(), context.startMs());
-    state.watchlist().ports.learnWindow(window.statistics);
+    state.watchlist().ports.learnWindow(window.statistics, context.topology().getSwitchCount());
     state
         .attachments()
         .learnWindow(

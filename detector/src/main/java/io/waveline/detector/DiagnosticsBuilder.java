@@ -105,8 +105,7 @@ final class DiagnosticsBuilder {
                 observation,
                 thresholds,
                 directedLink ->
-                    state.watchlist().switches.estimateSampledLoss(directedLink, observation),
-                state.rotation());
+                    state.watchlist().switches.estimateSampledLoss(directedLink, observation));
     IntPredicate showsLoss = link -> sensitivity != null && sensitivity.isMonitored(link);
     LinkBaselines baselines = state.baselines();
     int uncoveredCount = 0;

@@ -136,10 +136,9 @@ public final class ShardAnalysis {
   private byte[] finishCounts(byte[] query) {
     setModel(query);
     IncrementalScan finished = Objects.requireNonNull(scan);
-    HeaderScan headers = new HeaderScan(context.topology());
-    CountScan counts = finished.countRemainingMessages(sflowMessages, headers::addSwitch);
+    CountScan counts = finished.countRemainingMessages(sflowMessages);
     CountSummary summary = counts.createSummary();
-    headers.addOtherMessages(messages, sflowMessages, context.startMs());
+    HeaderScan headers = new HeaderScan(context, messages, sflowMessages);
     PartialCounts taken = partial;
     scan = null;
     partial = null;

@@ -33,7 +33,7 @@ class GoldenDigestTest {
           9,
           "cbcf109aeb70fdf1c0201ea5b92a620c",
           10,
-          "c5a6f56353ddc724d808083984d91a48");
+          "2953bb894f8f8f50d8c0f2e7c025da67");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;

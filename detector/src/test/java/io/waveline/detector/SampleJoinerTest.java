@@ -41,8 +41,6 @@ class SampleJoinerTest {
     Map<Integer, RecordColumns> recordsByExporter = new HashMap<>();
     SampleJoiner.joinSamples(
         messages,
-        0,
-        _ -> {},
         (_, _, _) -> true,
         (message, exporter) ->
             message.appendRecords(

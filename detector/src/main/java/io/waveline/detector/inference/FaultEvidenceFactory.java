@@ -121,7 +121,9 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
 
   /** Such a loss needs no slow flows, and so does not depend on their episode. */
   private static Optional<Measurement> findSampledLoss(Conclusion conclusion) {
-    return conclusion.measurement().filter(measurement -> measurement.source().isSampled());
+    return conclusion
+        .measurement()
+        .filter(measurement -> measurement.source() == Source.SAMPLED_HEADERS);
   }
 
   private FaultEvidence.Flows describeFlows(

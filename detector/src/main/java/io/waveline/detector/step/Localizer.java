@@ -5,7 +5,6 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.common.LittleEndian;
 import io.waveline.coverage.CoverageEstimator;
-import io.waveline.coverage.StreamTally;
 import io.waveline.coverage.WindowCoverage;
 import io.waveline.detector.Detection;
 import io.waveline.detector.Detector;
@@ -141,13 +140,13 @@ public final class Localizer {
             ? List.of(new BinaryReader(new WindowWorker(context, List.of()).answer(query)))
             : summaries.stream().map(BinaryReader::new).toList();
     InputSummary input = Summaries.readInput(readers);
-    parallelism.runTasks(
-        () -> {
-          if (input != null) {
-            acceptInput(input);
-          }
-        },
-        () -> detector.readSummaries(readers));
+    if (input != null) {
+      input.messageDigest().writeTo(digestInput);
+      sflowHistory.addWindow(input.changedAgents());
+      rejected = input.rejected();
+      emptyWindowCount = input.tallies().isEmpty() ? emptyWindowCount + 1 : 0;
+      coverage = coverageEstimator.advance(context, input.tallies(), input.remoteRecords());
+    }
     Objects.requireNonNull(coverage, "a later summary arrived before the first round's");
     byte[] nextQuery = detector.accept(readers, coverage);
     if (nextQuery == null) {
@@ -155,15 +154,6 @@ public final class Localizer {
     } else {
       query = new BinaryWriter().writeBoolean(false).writeBytes(nextQuery).toByteArray();
     }
-  }
-
-  private void acceptInput(InputSummary input) {
-    input.messageDigest().writeTo(digestInput);
-    sflowHistory.addWindow(input.changedAgents());
-    rejected = input.rejected();
-    List<StreamTally> tallies = input.decodeTallies(parallelism);
-    emptyWindowCount = tallies.isEmpty() ? emptyWindowCount + 1 : 0;
-    coverage = coverageEstimator.advance(context, tallies, input.remoteRecords(), parallelism);
   }
 
   public boolean isDone() {

@@ -7,9 +7,7 @@ import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.tracing.LinkBundle;
 import io.waveline.fabric.tracing.Tracer;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -30,7 +28,6 @@ final class RouteProbes {
   /** Its sequence is specified, and so is the same on every node. */
   private final Random random = new Random(1);
 
-  private final Map<Integer, int[]> lowerDevicesBySwitch = new HashMap<>();
   private final List<FlowKey> probes;
 
   RouteProbes(RoutingView routing, int directedLink) {
@@ -54,32 +51,14 @@ final class RouteProbes {
 
   /** Returns the expected number of probes that cross the link at {@code timeMs}. */
   double countCrossings(long timeMs) {
-    return countCrossings(new int[] {directedLink}, timeMs, PROBE_COUNT)[0];
-  }
-
-  /**
-   * Returns the link's share of the probes that cross it or {@code otherLinks} at {@code timeMs}.
-   */
-  double computeShare(int[] otherLinks, long timeMs) {
-    double[] counts =
-        countCrossings(
-            IntStream.concat(IntStream.of(directedLink), IntStream.of(otherLinks)).toArray(),
-            timeMs,
-            PROBE_COUNT / 4);
-    return counts[0] == 0 ? 0 : counts[0] / Arrays.stream(counts).reduce(0, Double::sum);
-  }
-
-  private double[] countCrossings(int[] links, long timeMs, int probeCount) {
-    double[] counts = new double[links.length];
-    for (FlowKey probe : probes.subList(0, probeCount)) {
+    double count = 0;
+    for (FlowKey probe : probes) {
       for (LinkBundle hop : tracer.traceFlow(probe, timeMs, timeMs).hops()) {
-        for (int position = 0; position < links.length; position++) {
-          int index = Arrays.binarySearch(hop.directedLinks(), links[position]);
-          counts[position] += index < 0 ? 0 : hop.probabilities()[index];
-        }
+        int index = Arrays.binarySearch(hop.directedLinks(), directedLink);
+        count += index < 0 ? 0 : hop.probabilities()[index];
       }
     }
-    return counts;
+    return count;
   }
 
   /** Draws a host below {@code end}, or any host if that is the upper end of the link. */
@@ -96,16 +75,13 @@ final class RouteProbes {
     if (topology.isHost(device)) {
       return device;
     }
-    int[] lowerDevices = lowerDevicesBySwitch.computeIfAbsent(device, this::listLowerDevices);
+    int[] lowerDevices =
+        IntStream.range(0, topology.getPortCount(device))
+            .map(port -> topology.getTargetDevice(topology.getEgressLink(device, port)))
+            .filter(neighbor -> topology.getTier(neighbor) < topology.getTier(device))
+            .toArray();
     return lowerDevices.length == 0
         ? drawHost()
         : drawHostBelow(lowerDevices[random.nextInt(lowerDevices.length)]);
-  }
-
-  private int[] listLowerDevices(int device) {
-    return IntStream.range(0, topology.getPortCount(device))
-        .map(port -> topology.getTargetDevice(topology.getEgressLink(device, port)))
-        .filter(neighbor -> topology.getTier(neighbor) < topology.getTier(device))
-        .toArray();
   }
 }
