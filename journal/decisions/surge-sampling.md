@@ -30,3 +30,8 @@ Mild outliers are drawn by their flow hash, and not by the window's draw, becaus
 A mild outlier that only the reference sample has is traced with weight 0. Host links count all outliers.
 
 Fabrics with bundles or multihomed hosts do not thin, since the comparison of cables was not evaluated with weights. Sampling the counts of host links too, as a prototype did, was not tried.
+
+## On a cluster
+
+Three nodes of commit 9819b951 received 65 s of `medium` with a surge of 48 times, seed 8500001, by unpaced `replay`. Its windows have up to 29M records, which gives strides of 16 and 2.
+All 13 windows were complete, and had the record counts and digests of `analyze`. That was one run.
