@@ -50,6 +50,15 @@ its datagrams were late or dropped, and the machine was busier. The changes were
 | An embedded relay passes its arrays to the owner | Not measured | | |
 
 In the second profile the relay takes 194 ns in all, and the nodes' loops, disks and collectors 172. The goal for their sum was 150. Analysis took 731, and the nodes' compilers 346.
+
+**Alternating runs show no gain beyond the noise.** They are `compare-udp medium 160 40` on four cores, with seeds 7400011 to 7400013, in millions of records per CPU-second.
+The later build also has other changes to decoding and analysis.
+
+| Build | Relay | Relay and nodes |
+| --- | --- | --- |
+| Before | 3.91, 4.31, 4.18 | 0.47, 0.52, 0.48 |
+| dc30f16f | 4.13, 3.86, 5.41 | 0.46, 0.48, 0.64 |
+
 A single thread without a standby was rejected: a cold decoder or a stalled disk would overflow the sockets. Holders that keep the socket's buffers would save an estimated 5 ns more,
 but their direct memory would depend on the sizes of the reads.
 
