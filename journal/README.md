@@ -57,6 +57,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [JVM options for nodes, relays and batch commands](decisions/jvm-options.md)
 - [Reading export from Kafka](decisions/kafka-connector.md)
 - [The lagged model, and work on arrival](decisions/lagged-model.md)
+- [Seven days of link states](decisions/seven-day-archive.md)
 - [Reported losses on the way to the cluster that are intended](decisions/limits-of-delivery.md)
 - [Reported limits of inputs, states and credentials](decisions/limits-of-inputs.md)
 - [`routes derive --live` begins with snapshots](decisions/live-derivation.md)

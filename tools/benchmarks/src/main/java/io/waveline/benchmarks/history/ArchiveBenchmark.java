@@ -146,6 +146,7 @@ public final class ArchiveBenchmark {
   /** Waits for the archiver, which real time leaves an hour for each page. */
   private static boolean canCommit(ClusterState state, long startMs) {
     return state.getAttempt() > 0
+        && !state.isAttemptFenced()
         && Math.max(FIRST_WINDOW_MS, state.getArchive().getEndMs()) > startMs - 3_600_000;
   }
 
@@ -176,7 +177,7 @@ public final class ArchiveBenchmark {
             digest,
             model.findings(),
             null),
-        windowIndex == 0 ? alarmChanges : List.of(),
+        windowIndex == 10 * WINDOWS_PER_MINUTE ? alarmChanges : List.of(),
         windowIndex % WINDOWS_PER_ADVISORY == 0
             ? createAdvisories(windowIndex / WINDOWS_PER_ADVISORY)
             : List.of(),
