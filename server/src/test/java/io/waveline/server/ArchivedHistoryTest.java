@@ -20,11 +20,13 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The answers about the first windows stay the same for seven days. */
+/** The answers about the first windows stay the same for seven days, but their evidence expires. */
 @Tag("integration")
 class ArchivedHistoryTest {
   private static final int WINDOWS_PER_DAY = 17_280;
   private static final int COMPARED_WINDOW_COUNT = 8;
+  private static final String EVIDENCE_RETAINED = "\"evidence_expired\":false";
+  private static final String EVIDENCE_EXPIRED = "\"evidence_expired\":true";
 
   @TempDir Path directory;
   @AutoClose private TwoPodCluster cluster;
@@ -32,10 +34,15 @@ class ArchivedHistoryTest {
   @Test
   void servesAWeekAfterADiskReplacementAndARestore() throws Exception {
     cluster = new TwoPodCluster(directory, 3);
-    List<String> expected = publishFirstWindows();
-    assertThat(String.join("", expected))
+    List<String> liveAnswers = publishFirstWindows();
+    assertThat(String.join("", liveAnswers))
         .contains(
             "\"alarm\"", "\"unknown\"", "\"maintenance\"", "\"healthy\"", "\"db0\"", "\"renamed\"");
+    assertThat(liveAnswers).allMatch(answer -> answer.contains(EVIDENCE_RETAINED));
+    List<String> expected =
+        liveAnswers.stream()
+            .map(answer -> answer.replace(EVIDENCE_RETAINED, EVIDENCE_EXPIRED))
+            .toList();
 
     int nextWindow = 7 * WINDOWS_PER_DAY - 1_000;
     cluster.sendRoutes(8 * WINDOWS_PER_DAY + 10, formatRoute(100, "spine", "10.0.0.0/8", "3"));
