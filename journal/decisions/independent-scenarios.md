@@ -67,7 +67,7 @@ onset to the end of the alarm's window, over the faults that were named.
 | Faults outside the classes (66 of them hurt under 50 flows) named | 24 of 154 | 26 of 154 |
 | Windows whose coverage is off by over 2 points | 48 of 7,700 | 48 of 7,700 |
 
-The scenarios in [evaluation/scenarios](../evaluation/scenarios) do the same with our simulator:
+The scenarios in [evaluation/scenarios](../../tools/evaluation/scenarios) do the same with our simulator:
 `waveline evaluate evaluation/scenarios/*.yaml --seeds 3`. These seeds were available for tuning.
 
 | Scenario | d104104 | 8f81383 |

@@ -4,12 +4,10 @@ cluster_id: production
 node_id: 1
 data_directory: /var/lib/waveline-node
 credentials: credentials/node
-topology:
-  devices: devices.csv
-  links: links.csv
 members:
   - {id: 1, host: analyzer1, zone: a}
   - {id: 2, host: analyzer2, zone: b}
   - {id: 3, host: analyzer3, zone: c}
-receivers:
-  - {name: alertmanager, type: alertmanager, url: "http://alertmanager:9093"}
+# Where to send alarms; see docs/alerting.md.
+# receivers:
+#   - {name: alertmanager, type: alertmanager, url: "http://alertmanager:9093"}

@@ -93,9 +93,7 @@ class DeploymentFilesTest {
                 "--lint=none",
                 directory.resolve("rules.json").toString()))
         .contains(queries.size() + " rules found");
-    String manual =
-        Files.readString(ROOT.resolve("docs/alerting.md"))
-            + Files.readString(ROOT.resolve("docs/connect-kafka.md"));
+    String manual = Files.readString(ROOT.resolve("docs/metrics.md"));
     assertThat(
             Pattern.compile("waveline_(\\w+)")
                 .matcher(queries.toString())
