@@ -136,9 +136,10 @@ public final class ShardAnalysis {
   private byte[] finishCounts(byte[] query) {
     setModel(query);
     IncrementalScan finished = Objects.requireNonNull(scan);
-    CountScan counts = finished.countRemainingMessages(sflowMessages);
+    HeaderScan headers = new HeaderScan(context.topology());
+    CountScan counts = finished.countRemainingMessages(sflowMessages, headers::addSwitch);
     CountSummary summary = counts.createSummary();
-    HeaderScan headers = new HeaderScan(context, messages, sflowMessages);
+    headers.addOtherMessages(messages, sflowMessages, context.startMs());
     PartialCounts taken = partial;
     scan = null;
     partial = null;

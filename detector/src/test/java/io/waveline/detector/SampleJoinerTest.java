@@ -41,6 +41,8 @@ class SampleJoinerTest {
     Map<Integer, RecordColumns> recordsByExporter = new HashMap<>();
     SampleJoiner.joinSamples(
         messages,
+        0,
+        _ -> {},
         (_, _, _) -> true,
         (message, exporter) ->
             message.appendRecords(

@@ -121,9 +121,7 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
 
   /** Such a loss needs no slow flows, and so does not depend on their episode. */
   private static Optional<Measurement> findSampledLoss(Conclusion conclusion) {
-    return conclusion
-        .measurement()
-        .filter(measurement -> measurement.source() == Source.SAMPLED_HEADERS);
+    return conclusion.measurement().filter(measurement -> measurement.source().isSampled());
   }
 
   private FaultEvidence.Flows describeFlows(

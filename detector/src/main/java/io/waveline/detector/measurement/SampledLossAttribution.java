@@ -11,12 +11,14 @@ import io.waveline.detector.ports.PortTraffic;
 import io.waveline.detector.sampling.SampledLoss;
 import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.Symptom;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,6 +40,9 @@ final class SampledLossAttribution {
 
   private static final int MAX_INDEPENDENT_LOSS_COUNT = 2;
 
+  /** One of a port's four or more receive queues gives at most half of its ACKs a SACK block. */
+  private static final double MAX_RECEIVE_QUEUE_SHARE = 0.125;
+
   private SampledLossAttribution() {}
 
   /**
@@ -47,16 +52,24 @@ final class SampledLossAttribution {
   static Map<Integer, Conclusion> concludeFaults(
       List<SampledLoss> faults,
       List<SampledLoss> losses,
+      Predicate<SampledLoss> sparesOtherCables,
       IntPredicate hasLowReceivePower,
       Topology topology) {
     Map<Integer, Conclusion> conclusions = new TreeMap<>();
-    for (SampledLoss loss : faults) {
+    for (SampledLoss loss :
+        faults.stream()
+            .sorted(Comparator.comparing(fault -> fitsReceiveQueue(fault, topology)))
+            .toList()) {
       conclusions.putIfAbsent(
           loss.directedLink() >> 1,
           createConclusion(
               loss,
               findLocation(loss, losses, topology),
-              hasLowReceivePower.test(loss.directedLink() ^ 1),
+              hasLowReceivePower.test(loss.directedLink() ^ 1)
+                  ? Source.PORT_COUNTERS
+                  : (!fitsReceiveQueue(loss, topology) && sparesOtherCables.test(loss))
+                      ? Source.SAMPLED_CABLES
+                      : Source.SAMPLED_HEADERS,
               topology));
     }
     return conclusions;
@@ -125,6 +138,12 @@ final class SampledLossAttribution {
         .toList();
   }
 
+  /** Each port of a host has receive queues of its own. */
+  private static boolean fitsReceiveQueue(SampledLoss loss, Topology topology) {
+    return topology.isHost(topology.getTargetDevice(loss.directedLink()))
+        && loss.sackShare() <= MAX_RECEIVE_QUEUE_SHARE;
+  }
+
   private static Location createLocation(
       SampledLoss loss, List<Integer> otherLinks, String description) {
     List<Integer> links =
@@ -136,7 +155,7 @@ final class SampledLossAttribution {
   }
 
   private static Conclusion createConclusion(
-      SampledLoss loss, Location location, boolean hasLowReceivePower, Topology topology) {
+      SampledLoss loss, Location location, Source source, Topology topology) {
     return new Conclusion(
         Kind.LINK_FAULT,
         Symptom.LOSS,
@@ -148,10 +167,14 @@ final class SampledLossAttribution {
                 loss.counts().flows(),
                 topology.getDeviceName(topology.getSourceDevice(loss.directedLink())),
                 topology.getDeviceName(topology.getTargetDevice(loss.directedLink())),
-                hasLowReceivePower ? ", and the receiving port gets too little light" : ""),
+                switch (source) {
+                  case PORT_COUNTERS -> ", and the receiving port gets too little light";
+                  case SAMPLED_CABLES -> ", unlike those on the other cables";
+                  default -> "";
+                }),
         Optional.of(
             new Measurement(
-                hasLowReceivePower ? Source.PORT_COUNTERS : Source.SAMPLED_HEADERS,
+                source,
                 location,
                 true,
                 loss.directedLink() & 1,

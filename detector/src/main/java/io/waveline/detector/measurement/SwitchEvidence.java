@@ -19,6 +19,8 @@ import io.waveline.detector.sampling.HeaderSummary;
 import io.waveline.detector.sampling.SampledLoss;
 import io.waveline.detector.sampling.SampledLossMonitor;
 import io.waveline.detector.topology.TopologyChange;
+import io.waveline.detector.volume.CableMonitor;
+import io.waveline.detector.volume.ControlLinks;
 import io.waveline.detector.volume.MissingTraffic;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.InterfaceCounters;
@@ -53,12 +55,14 @@ public final class SwitchEvidence {
 
   private static final Section MISSING = new Section("missing_traffic", 2);
 
-  private static final Section HEADERS = new Section("sampled_headers", 1);
+  private static final Section HEADERS = new Section("sampled_losses", 1);
+  private static final Section CABLES = new Section("sampled_cables", 1);
 
   private final DeficitMonitor deficits;
   private final SampledLossMonitor headers;
   private final SampledFaults sampledFaults;
   private final MissingTraffic missingTraffic;
+  private final CableMonitor cables;
   public final PortMonitor ports;
 
   /** In order of precedence. */
@@ -73,20 +77,27 @@ public final class SwitchEvidence {
   private Set<Integer> contradictedSwitches = Set.of();
 
   public SwitchEvidence() {
-    this(new DeficitMonitor(), new PortMonitor(), new MissingTraffic(), new SampledLossMonitor());
+    this(
+        new DeficitMonitor(),
+        new PortMonitor(),
+        new MissingTraffic(),
+        new SampledLossMonitor(),
+        new CableMonitor());
   }
 
   private SwitchEvidence(
       DeficitMonitor deficits,
       PortMonitor ports,
       MissingTraffic missingTraffic,
-      SampledLossMonitor headers) {
+      SampledLossMonitor headers,
+      CableMonitor cables) {
+    this.cables = cables;
     this.headers = headers;
     this.missingTraffic = missingTraffic;
     this.deficits = deficits;
     this.ports = ports;
     sampledFaults = new SampledFaults(headers);
-    sources = List.of(missingTraffic, sampledFaults, headers.gaps);
+    sources = List.of(missingTraffic, sampledFaults, cables);
   }
 
   public DeficitQuery getQuery() {
@@ -146,11 +157,18 @@ public final class SwitchEvidence {
     }
     lowLoadStartsMs.keySet().retainAll(losses.keySet());
     missingTraffic.advanceWindow(observation);
-    missingTraffic.removeConclusions(
-        link ->
-            ports.hasStatus(2 * link, InterfaceCounters.INACTIVE_MEMBER)
-                || ports.hasStatus(2 * link + 1, InterfaceCounters.INACTIVE_MEMBER));
+    missingTraffic.removeConclusions(this::isInactiveMember);
+    cables.advanceWindow(
+        headerSummary.getPortFlows(),
+        isCandidateLink,
+        link -> isInactiveMember(link) || describePorts(link, topology).isDown(),
+        observation);
     advanceHeaders(headerSummary, opaqueSwitches, isCandidateLink, observation);
+  }
+
+  private boolean isInactiveMember(int link) {
+    return ports.hasStatus(2 * link, InterfaceCounters.INACTIVE_MEMBER)
+        || ports.hasStatus(2 * link + 1, InterfaceCounters.INACTIVE_MEMBER);
   }
 
   private void advanceHeaders(
@@ -160,7 +178,7 @@ public final class SwitchEvidence {
       Observation observation) {
     Topology topology = observation.getTopology();
     headers.retainNamedFaults(isCandidateLink);
-    headers.gaps.advanceWindow(summary, isCandidateLink, observation.context());
+
     List<SampledLoss> sampledLosses =
         headers.advanceWindow(
             summary, observation, opaqueSwitches, link -> showsHighLoad(link, observation));
@@ -171,16 +189,29 @@ public final class SwitchEvidence {
                     SampledLossAttribution.isFault(
                         loss, describePorts(loss.directedLink() >> 1, topology), topology))
             .filter(loss -> !isPortFull(loss, observation))
+            .filter(
+                loss ->
+                    !summary.hasFlowRecords()
+                        || observation.context().startMs() - loss.lowLoadStartMs()
+                            >= observation.getSliceLatencyMs(loss.directedLink() >> 1))
             .toList();
     faults.forEach(headers::markNamed);
     sampledFaults.setConclusions(
         SampledLossAttribution.concludeFaults(
             faults,
             sampledLosses,
+            loss -> sparesOtherCables(loss, topology),
             port ->
                 !contradictedSwitches.contains(topology.getSourceDevice(port))
                     && ports.hasStatus(port, InterfaceCounters.LOW_RECEIVE_POWER),
             topology));
+  }
+
+  private boolean sparesOtherCables(SampledLoss loss, Topology topology) {
+    int[] controls = ControlLinks.of(topology).listDirectedControls(loss.directedLink());
+    return topology.isRedundantLink(loss.directedLink() >> 1)
+        && headers.sparesControls(
+            loss, controls, cables.computeUsualShare(loss.directedLink(), controls));
   }
 
   private boolean isPortFull(SampledLoss loss, Observation observation) {
@@ -195,7 +226,9 @@ public final class SwitchEvidence {
     double maxUtilization =
         ports.isPolled(directedLink >> 1) ? BUSY_UTILIZATION + BUSY_RISE : BUSY_UTILIZATION;
     return Incasts.hasSurge(directedLink, observation)
-        || observation.getUtilization(directedLink)
+        || Math.max(
+                observation.getUtilization(directedLink),
+                cables.getLoadBytes(directedLink) / capacities.getCapacityBytes(directedLink >> 1))
             >= Math.min(maxUtilization, capacities.getUsualUtilization(directedLink) + BUSY_RISE);
   }
 
@@ -210,7 +243,7 @@ public final class SwitchEvidence {
 
   /** Returns whether the input that named the fault of {@code link} shows that it has ended. */
   public boolean showsRepair(int link) {
-    return headers.isRepaired(link) || headers.gaps.isRepaired(link);
+    return headers.isRepaired(link) || cables.isRepaired(link);
   }
 
   /** Returns whether any of the inputs shows an impairment of {@code link} in this window. */
@@ -252,8 +285,9 @@ public final class SwitchEvidence {
     deficits.changeTopology(change, keepsPaths);
     missingTraffic.changeTopology(change, keepsPaths);
     headers.changeTopology(change);
+    cables.changeTopology(change);
     SwitchEvidence moved =
-        new SwitchEvidence(deficits, ports.changeTopology(change), missingTraffic, headers);
+        new SwitchEvidence(deficits, ports.changeTopology(change), missingTraffic, headers, cables);
     moved.lowLoadStartsMs.putAll(TopologyChange.mapKeys(lowLoadStartsMs, change::mapLink));
     return moved;
   }
@@ -275,6 +309,7 @@ public final class SwitchEvidence {
     checkpoint.writeSection(PORTS, ports::writeTo);
     checkpoint.writeSection(MISSING, missingTraffic::writeTo);
     checkpoint.writeSection(HEADERS, headers::writeTo);
+    checkpoint.writeSection(CABLES, cables::writeTo);
     checkpoint.writeSection(
         LOADS,
         writer ->
@@ -295,7 +330,8 @@ public final class SwitchEvidence {
                 .orElseGet(MissingTraffic::new),
             checkpoint
                 .readSection(HEADERS, SampledLossMonitor::readFrom)
-                .orElseGet(SampledLossMonitor::new));
+                .orElseGet(SampledLossMonitor::new),
+            checkpoint.readSection(CABLES, CableMonitor::readFrom).orElseGet(CableMonitor::new));
     checkpoint
         .readSection(LOADS, SwitchEvidence::readLoads)
         .orElse(List.of())

@@ -36,8 +36,17 @@ public record FaultEvidence(
     PACKET_DEFICIT,
     /** Sampled ACKs have SACK blocks. */
     SAMPLED_HEADERS,
+    /** The link lacks its share of the sampled flows, which may have moved. */
+    SAMPLED_SHARE,
+    /** Sampled ACKs have SACK blocks, unlike those of the other cables of the bundle or host. */
+    SAMPLED_CABLES,
     /** The link's sampled packets have ceased. */
-    MISSING_TRAFFIC
+    MISSING_TRAFFIC;
+
+    /** Returns whether this is one of the sources of {@link Signature#SAMPLED_LOSS}. */
+    public boolean isSampled() {
+      return this == SAMPLED_HEADERS || this == SAMPLED_SHARE || this == SAMPLED_CABLES;
+    }
   }
 
   /** What the port counters show of the time since the onset. */

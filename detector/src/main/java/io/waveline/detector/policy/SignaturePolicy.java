@@ -107,7 +107,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     HOST_DROPS("a policer or a queue in the host could drop the packets too"),
     SLOW_HOST("sampled packets do not rule out a cause in the host"),
     HOST_FACTOR("a busy host that slows all its flows by one factor fits nearly as well"),
-    ROUTE_CHANGES("repeated route changes could interrupt the traffic too"),
+    ROUTE_CHANGES("a change of routes or bundles could take the traffic away too"),
     BURSTS("short bursts could overflow the link's queue"),
     CONNECTION_WAIT("a fixed wait in the host's new connections could do the same"),
     TENANT_LIMIT("a limit on some of the host's services could do the same"),
@@ -133,7 +133,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   static Decision decide(FaultEvidence evidence, PolicyState previous) {
     PolicyState state = previous.addWin(evidence);
-    if (evidence.source() == Source.SAMPLED_HEADERS) {
+    if (evidence.source().isSampled()) {
       return createDecision(
           evidence, Signature.SAMPLED_LOSS, checkSampledLoss(evidence, state), state);
     }
@@ -162,6 +162,16 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
    */
   private static Optional<Doubt> checkSampledLoss(FaultEvidence evidence, PolicyState state) {
     Load load = evidence.load();
+    if (evidence.source() == Source.SAMPLED_SHARE) {
+      return Optional.of(Doubt.ROUTE_CHANGES);
+    }
+    // A host, or a burst of many flows, drops packets on all cables of its bundle alike.
+    if (evidence.source() == Source.SAMPLED_CABLES
+        && load.isKnown()
+        && load.portState() != PortState.DISCARDING
+        && state.winCount() >= REPEATED_WIN_COUNT) {
+      return Optional.empty();
+    }
     // Two counter samples take up to a minute, and a port may not count its discards at all.
     boolean hasLasted =
         (load.portState() == PortState.UNKNOWN && state.winCount() >= LASTING_WIN_COUNT)
@@ -170,7 +180,6 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
         load.portState() == PortState.SPARE_CAPACITY || (load.isKnown() && hasLasted);
     return Doubt.HOST_DROPS
         .keepUnless(!evidence.isHostLink())
-        .or(() -> Doubt.ROUTE_CHANGES.keepUnless(evidence.symptom() != Symptom.FLAPPING))
         .or(() -> Doubt.BURSTS.keepUnless(isQueueRuledOut))
         .or(() -> Doubt.UNSTABLE_FIT.keepUnless(state.winCount() >= CONFIRMED_WIN_COUNT));
   }

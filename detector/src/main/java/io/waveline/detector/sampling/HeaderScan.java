@@ -1,58 +1,99 @@
 package io.waveline.detector.sampling;
 
 import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.scoring.FabricLayout;
+import io.waveline.detector.volume.PortFlows;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.flow.DropNotification;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowRecord;
+import io.waveline.flow.PacketHeaders;
 import io.waveline.flow.RecordColumns;
 import io.waveline.flow.SampleDetails;
 import io.waveline.window.MessageList;
-import io.waveline.window.WindowContext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the sampled headers and the drop notifications in a worker's messages of one window. */
 public final class HeaderScan {
+  private static final int SYN_FLAG = 0x02;
+  private static final int ECN_ECHO_FLAG = 0x40;
+
   private static final int ACK_MASK =
       SampleDetails.ESTABLISHED | SampleDetails.HAS_PAYLOAD | SampleDetails.ZERO_WINDOW;
 
   private final Topology topology;
-  private final long windowStartMs;
+  private final FabricLayout layout;
+
   private final HeaderSummary summary = new HeaderSummary();
-  private final RecordColumns columns = new RecordColumns(0);
-
-  // The present switch's samples, by the hash of the flow that they acknowledge.
-  private Long2IntOpenHashMap ackCounts = new Long2IntOpenHashMap();
-  private final Map<Long, List<LossyFlow>> sackSamples = new HashMap<>();
-
-  // The flow, the switch and both interfaces of each sample that is not tunnelled.
+  // The flow, the switch and both interfaces of each sampled flow that is not tunnelled.
   private final LongArrayList sampleHashes = new LongArrayList();
   private final IntArrayList sampleLocations = new IntArrayList();
 
-  private record SwitchMessage(int exporter, FlowMessage message) {}
+  public HeaderScan(Topology topology) {
+    this.topology = topology;
+    layout = FabricLayout.of(topology);
+  }
 
-  /** Of the sFlow messages only {@code sflowMessages} count. */
-  public HeaderScan(WindowContext context, MessageList messages, MessageList sflowMessages) {
-    topology = context.topology();
-    windowStartMs = context.startMs();
-    List<SwitchMessage> selected = new ArrayList<>();
-    selectMessages(messages, /* isSflow= */ false, selected);
-    selectMessages(sflowMessages, /* isSflow= */ true, selected);
-    selected.stream()
-        .collect(Collectors.groupingBy(SwitchMessage::exporter))
-        .values()
-        .forEach(this::addSwitch);
+  /** Adds the sampled headers of a switch, or else its packet-sampled flow records. */
+  public void addSwitch(SwitchSamples samples) {
+    RecordColumns columns = samples.columns;
+    boolean hasHeaders =
+        Arrays.stream(columns.sampleDetails, 0, columns.size).anyMatch(details -> details != 0);
+    AckLengths lengths = hasHeaders ? null : new AckLengths(columns);
+    PortFlows ports = new PortFlows();
+    for (int flow = 0; flow < samples.getFlowCount(); flow++) {
+      addFlow(samples, samples.getFirstRow(flow), ports);
+      addAcks(samples, samples.getFirstRow(flow), lengths);
+    }
+    summary.portFlows.computeIfAbsent(
+        samples.getExporter(), device -> ports.encodeCounts(device, topology));
+  }
+
+  /**
+   * Adds the drop notifications, and the flow records of the switches that sample packets but were
+   * not added. Of the sFlow messages only {@code sflowMessages} count.
+   */
+  public void addOtherMessages(
+      MessageList messages, MessageList sflowMessages, long windowStartMs) {
+    FlowMessage message = new FlowMessage();
+    for (int index = 0; index < sflowMessages.size(); index++) {
+      int exporter = sflowMessages.getExporterSwitch(index);
+      for (DropNotification drop :
+          sflowMessages.getMessage(index, message).getDropNotifications()) {
+        if (exporter != Topology.NONE && drop.isCausedByLoad()) {
+          addDrop(exporter, drop);
+        }
+      }
+    }
+    BitSet switches = new BitSet();
+    for (int device = 0; device < topology.getSwitchCount(); device++) {
+      switches.set(
+          device, layout.testPacketSampling(device) != 0 && !summary.portFlows.containsKey(device));
+    }
+    MessageList selected = new MessageList();
+    IntStream.range(0, switches.isEmpty() ? 0 : messages.size())
+        .filter(
+            index ->
+                messages.getExporterSwitch(index) != Topology.NONE
+                    && switches.get(messages.getExporterSwitch(index))
+                    && messages.getMessage(index, message).getProtocol() != ExportProtocol.SFLOW5)
+        .mapToLong(index -> (long) messages.getExporterSwitch(index) << Integer.SIZE | index)
+        .sorted()
+        .forEachOrdered(
+            key ->
+                selected.addMessage(
+                    messages.getMessage((int) key, message), (int) (key >>> Integer.SIZE)));
+    long headerAckCount = summary.ackFlowCount;
+    SwitchSamples.forEachSwitch(selected, windowStartMs, this::addSwitch);
+    summary.cachedAckFlowCount = summary.ackFlowCount - headerAckCount;
   }
 
   public HeaderSummary getSummary() {
@@ -87,92 +128,79 @@ public final class HeaderScan {
     return answer;
   }
 
-  private static void selectMessages(
-      MessageList messages, boolean isSflow, List<SwitchMessage> selected) {
-    FlowMessage message = new FlowMessage();
-    for (int index = 0; messages.mayHaveSampleDetails() && index < messages.size(); index++) {
-      int exporter = messages.getExporterSwitch(index);
-      messages.getMessage(index, message);
-      if (exporter != Topology.NONE
-          && message.mayHaveSampleDetails()
-          && (message.getProtocol() == ExportProtocol.SFLOW5) == isSflow) {
-        selected.add(new SwitchMessage(exporter, message));
-        message = new FlowMessage();
-      }
+  /** A flow counts once, in the second of a random one of its samples. */
+  private void addFlow(SwitchSamples samples, int firstRow, PortFlows ports) {
+    RecordColumns columns = samples.columns;
+    int ingressIfindex = columns.ingressIfindex[firstRow];
+    int secondMask = 0;
+    double octets = 0;
+    boolean hasOnlySyns = true;
+    for (int row = firstRow; row != SwitchSamples.NO_ROW; row = samples.getNextRow(row)) {
+      ingressIfindex = Math.max(ingressIfindex, columns.ingressIfindex[row]);
+      secondMask |= 1 << Math.floorMod(samples.getExportTimeMs(row) / 1000, PortFlows.SECOND_COUNT);
+      octets +=
+          (double) Math.min(Integer.MAX_VALUE, columns.octets[row])
+              + SampleDetails.getUnreportedBytes(columns.sampleDetails[row]);
+      hasOnlySyns &=
+          columns.packets[row] == 1
+              && ((columns.tcpFlags[row] & SYN_FLAG)
+                      | (columns.sampleDetails[row] & SampleDetails.SYN))
+                  != 0;
     }
+    long hash = samples.getFlowHash(firstRow);
+    for (long skipped = ((hash & 0xffff) * Integer.bitCount(secondMask)) >>> Short.SIZE;
+        skipped > 0;
+        skipped--) {
+      secondMask &= secondMask - 1;
+    }
+    boolean isTcp = columns.protocol[firstRow] == PacketHeaders.TCP;
+    boolean isTunnelled = isTunnelled(columns, firstRow);
+    ports.addFlow(
+        ingressIfindex,
+        columns.egressIfindex[firstRow],
+        Integer.numberOfTrailingZeros(secondMask),
+        hasOnlySyns || !(isTcp || isTunnelled),
+        (long)
+            (octets
+                / PortFlows.LOAD_UNIT_BYTES
+                * layout.resolveSamplingInterval(
+                    samples.getExporter(), columns.samplingInterval[firstRow])),
+        (columns.flags[firstRow] & FlowRecord.EGRESS) != 0);
+    if (isTcp && !isTunnelled) {
+      sampleHashes.add(hash);
+      sampleLocations.add(samples.getExporter());
+      sampleLocations.add(ingressIfindex);
+      sampleLocations.add(columns.egressIfindex[firstRow]);
+    }
+  }
+
+  private static boolean isTunnelled(RecordColumns columns, int row) {
+    return (columns.sampleDetails[row] & SampleDetails.TUNNELLED) != 0
+        || AckLengths.isVxlan(columns, row);
   }
 
   /** A large flow nearly always has some ACK with a SACK block, so it counts by their share. */
-  private void addSwitch(List<SwitchMessage> messages) {
-    int sampleCount = messages.stream().mapToInt(entry -> entry.message.getRecordCount()).sum();
-    ackCounts = new Long2IntOpenHashMap(sampleCount / 2);
-    UplinkGaps gaps = new UplinkGaps(sampleCount);
-    messages.forEach(entry -> addMessage(entry.exporter, entry.message, gaps));
-    gaps.addGaps(messages.getFirst().exporter, topology, summary.gaps);
-    summary.ackFlowCount += ackCounts.size();
-    sackSamples.forEach(
-        (hash, samples) -> {
-          LossyFlow flow = samples.stream().reduce(LossyFlow::merge).orElseThrow();
-          int share =
-              Math.ceilDiv(LossyFlow.FULL_SHARE * samples.size(), ackCounts.get((long) hash));
-          summary.addFlow(
-              hash,
-              new LossyFlow(
-                  flow.key(), flow.isTunnelled(), share, flow.hasEcnEcho(), flow.reportedLinks()));
-        });
-    sackSamples.clear();
-  }
-
-  private void addMessage(int exporter, FlowMessage message, UplinkGaps gaps) {
-    message.getDropNotifications().stream()
-        .filter(DropNotification::isCausedByLoad)
-        .forEach(drop -> addDrop(exporter, drop));
-    columns.clear();
-    message.appendRecords(columns);
-    for (int row = 0; row < columns.size; row++) {
-      int details = columns.sampleDetails[row];
-      long source = LossyFlow.foldAddress(columns.sourceHigh[row], columns.sourceLow[row]);
-      long destination =
-          LossyFlow.foldAddress(columns.destinationHigh[row], columns.destinationLow[row]);
-      long hash =
-          LossyFlow.hashKey(
-              source,
-              destination,
-              columns.sourcePort[row],
-              columns.destinationPort[row],
-              windowStartMs);
-      // The interface is part of the key, so that the counts do not depend on the order of
-      // messages.
-      gaps.addSample(
-          columns.ingressIfindex[row],
-          hash ^ ((long) columns.ingressIfindex[row] << Integer.SIZE),
-          message.getExportTimeMs());
-      if ((details & (SampleDetails.TCP | SampleDetails.TUNNELLED)) == SampleDetails.TCP) {
-        sampleHashes.add(hash);
-        sampleLocations.add(exporter);
-        sampleLocations.add(columns.ingressIfindex[row]);
-        sampleLocations.add(columns.egressIfindex[row]);
-      }
-      // A segment with data acknowledges new data only sometimes, and a receiver without buffer
-      // space drops segments itself.
-      if ((details & ACK_MASK) == SampleDetails.ESTABLISHED) {
-        addAck(
-            LossyFlow.hashKey(
-                destination,
-                source,
-                columns.destinationPort[row],
-                columns.sourcePort[row],
-                windowStartMs),
-            row);
+  private void addAcks(SwitchSamples samples, int firstRow, @Nullable AckLengths lengths) {
+    RecordColumns columns = samples.columns;
+    long ackCount = 0;
+    long sackCount = 0;
+    boolean hasEcnEcho = false;
+    for (int row = firstRow; row != SwitchSamples.NO_ROW; row = samples.getNextRow(row)) {
+      long count =
+          lengths == null ? countSacks(columns.sampleDetails[row]) : lengths.countSacks(row);
+      if (count != AckLengths.NO_ACKS) {
+        ackCount += lengths == null ? 1 : columns.packets[row];
+        sackCount += count;
+        hasEcnEcho |=
+            count > 0
+                && ((columns.sampleDetails[row] & SampleDetails.ECN_ECHO)
+                        | (columns.tcpFlags[row] & ECN_ECHO_FLAG))
+                    != 0;
       }
     }
-  }
-
-  private void addAck(long hash, int row) {
-    ackCounts.addTo(hash, 1);
-    int details = columns.sampleDetails[row];
-    if ((details & SampleDetails.SACK) != 0) {
-      FlowRecord ack = columns.readRecord(row, new FlowRecord());
+    summary.ackFlowCount += Math.min(1, ackCount);
+    if (sackCount > 0) {
+      FlowRecord ack = columns.readRecord(firstRow, new FlowRecord());
       FlowKey key =
           new FlowKey(
               ack.getDestinationAddress(),
@@ -180,16 +208,25 @@ public final class HeaderScan {
               ack.destinationPort,
               ack.sourcePort,
               ack.protocol);
-      sackSamples
-          .computeIfAbsent(hash, _ -> new ArrayList<>())
-          .add(
-              new LossyFlow(
-                  key,
-                  (details & SampleDetails.TUNNELLED) != 0,
-                  LossyFlow.FULL_SHARE,
-                  (details & SampleDetails.ECN_ECHO) != 0,
-                  new int[0]));
+      summary.addFlow(
+          samples.computeReverseHash(firstRow),
+          new LossyFlow(
+              key,
+              isTunnelled(columns, firstRow),
+              (int) Math.ceilDiv(LossyFlow.FULL_SHARE * sackCount, ackCount),
+              hasEcnEcho,
+              new int[0]));
     }
+  }
+
+  /**
+   * A segment with data acknowledges new data only sometimes, and a receiver without buffer space
+   * drops segments itself.
+   */
+  private static int countSacks(int details) {
+    return (details & ACK_MASK) == SampleDetails.ESTABLISHED
+        ? Integer.bitCount(details & SampleDetails.SACK)
+        : AckLengths.NO_ACKS;
   }
 
   private void addDrop(int exporter, DropNotification drop) {

@@ -4,6 +4,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.CounterMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /** What the sampled headers of some switches show of one window. It follows the count summary. */
@@ -19,11 +20,16 @@ public final class HeaderSummary {
   /** The same by switch, for notifications without an egress interface. */
   final CounterMap switchDrops = new CounterMap();
 
-  /** The directed links with a gap; see {@link UplinkGaps}. */
-  final CounterMap gaps = new CounterMap();
+  /** By switch: the result of {@code PortFlows.encodeCounts}. */
+  final Map<Integer, byte[]> portFlows = new TreeMap<>();
 
   /** The directions of connections with a sampled ACK, summed over the switches. */
   long ackFlowCount;
+
+  /**
+   * The part of {@link #ackFlowCount} from flow records, which a switch exports at its timeouts.
+   */
+  long cachedAckFlowCount;
 
   /** Flows with a greater hash were left out. */
   private long maxHash = Long.MAX_VALUE;
@@ -32,13 +38,16 @@ public final class HeaderSummary {
     HeaderSummary merged = new HeaderSummary();
     for (BinaryReader reader : readers) {
       merged.ackFlowCount += reader.readVarLong();
+      merged.cachedAckFlowCount += reader.readVarLong();
       merged.maxHash = Math.min(merged.maxHash, Long.MAX_VALUE - reader.readVarLong());
       for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
         merged.addFlow(reader.readLong(), LossyFlow.readFrom(reader));
       }
       merged.linkDrops.addFrom(reader);
       merged.switchDrops.addFrom(reader);
-      merged.gaps.addFrom(reader);
+      for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+        merged.portFlows.put(reader.readVarInt(), reader.readBytes());
+      }
     }
     merged.flows.tailMap(merged.maxHash, false).clear();
     return merged;
@@ -61,12 +70,26 @@ public final class HeaderSummary {
     return (float) ((double) Long.MAX_VALUE / (double) maxHash);
   }
 
+  /** Returns whether the load of long flows can arrive later than the ACKs of short ones. */
+  public boolean hasFlowRecords() {
+    return cachedAckFlowCount > 0;
+  }
+
+  public Map<Integer, byte[]> getPortFlows() {
+    return portFlows;
+  }
+
   public void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(ackFlowCount).writeVarLong(Long.MAX_VALUE - maxHash);
+    writer
+        .writeVarLong(ackFlowCount)
+        .writeVarLong(cachedAckFlowCount)
+        .writeVarLong(Long.MAX_VALUE - maxHash);
     writer.writeList(
         flows.entrySet(), (entry, _) -> entry.getValue().writeTo(writer.writeLong(entry.getKey())));
     linkDrops.writeTo(writer);
     switchDrops.writeTo(writer);
-    gaps.writeTo(writer);
+    writer.writeList(
+        portFlows.entrySet(),
+        (entry, _) -> writer.writeVarLong(entry.getKey()).writeBytes(entry.getValue()));
   }
 }

@@ -85,13 +85,16 @@ final class LossAssessor {
     }
     double ackFlowCount = Math.max(flowCount, exposure * cause.countWindows());
     int quietCount = logRatios.length - 1 - cause.lastWindow();
+    long onsetMs = explainer.windows.get(cause.firstWindow()).startMs() + Windows.LENGTH_MS;
+    long lowLoadStartMs = findLowLoadStartMs(alternatives);
     return new SampledLoss(
         cause.directedLink(),
         alternatives,
         margin,
         sumEvidence(Long.MIN_VALUE),
-        sumEvidence(findLowLoadStartMs(alternatives)),
-        explainer.windows.get(cause.firstWindow()).startMs() + Windows.LENGTH_MS,
+        sumEvidence(lowLoadStartMs),
+        onsetMs,
+        Math.max(onsetMs, lowLoadStartMs),
         flowCount / ackFlowCount,
         ecnWeight / weight,
         new Evidence(

@@ -13,6 +13,8 @@ import java.util.List;
  *     one burst
  * @param lowLoadEvidence the same for the windows since the link last may have been full
  * @param onsetMs the end of the first window with the loss
+ * @param lowLoadStartMs the start of the windows of {@code lowLoadEvidence}, or the onset if that
+ *     is later
  * @param sackShare the share of the ACKs to which the loss adds a SACK block
  * @param ecnShare the share of the lossy flows that also report congestion marks
  * @param counts of the flows with a sampled ACK and the lossy ones
@@ -25,6 +27,7 @@ public record SampledLoss(
     double evidence,
     double lowLoadEvidence,
     long onsetMs,
+    long lowLoadStartMs,
     double sackShare,
     double ecnShare,
     Evidence counts,

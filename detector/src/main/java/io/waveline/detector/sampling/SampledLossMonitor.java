@@ -3,6 +3,7 @@ package io.waveline.detector.sampling;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.observation.Observation;
+import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.tracing.LinkBundle;
 import io.waveline.window.WindowContext;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,7 +41,13 @@ public final class SampledLossMonitor {
    */
   private static final int MIN_NOTIFIED_DROP_COUNT = 10;
 
-  public final RecurringGaps gaps = new RecurringGaps();
+  /**
+   * A spared cable has this factor on the lossy share of a faulty one, with this evidence in nats.
+   */
+  private static final double SPARED_FACTOR = 0.1;
+
+  private static final double MIN_SPARED_EVIDENCE = 12;
+  private static final double MIN_CERTAIN_PROBABILITY = 0.99;
 
   private final List<LossWindow> windows = new ArrayList<>();
   private final FlowSelector selector = new FlowSelector();
@@ -93,6 +101,38 @@ public final class SampledLossMonitor {
             explainer.getExposure(directedLink) * DETECTION_WINDOW_COUNT,
             explainer.getBackgroundShare(),
             minEvidence);
+  }
+
+  /**
+   * Returns whether the flows that a hash assigned to {@code controls} instead are spared. Only
+   * flows with a known cable count.
+   *
+   * @param usualShare the link's share of its own and the controls' flows
+   */
+  public boolean sparesControls(SampledLoss loss, int[] controls, double usualShare) {
+    TracedFlows flows = Objects.requireNonNull(explainer).flows;
+    int firstWindow =
+        (int) windows.stream().filter(window -> window.startMs() < loss.lowLoadStartMs()).count();
+    IntFunction<LossCause> spanOf =
+        link -> new LossCause(link, firstWindow, Integer.MAX_VALUE, 0, 0);
+    double count =
+        flows.sumCrossings(
+            spanOf.apply(loss.directedLink()),
+            (_, entry, probability) ->
+                probability < MIN_CERTAIN_PROBABILITY ? 0 : entry.weight() / entry.scale());
+    double controlCount = 0;
+    for (int control : controls) {
+      controlCount +=
+          flows.sumCrossings(
+              spanOf.apply(control),
+              (_, entry, probability) ->
+                  probability < MIN_CERTAIN_PROBABILITY ? 0 : entry.weight());
+    }
+    // With a learned hash, the cable of a flow is known whether or not its ports report it.
+    double share = Math.max(usualShare, 1.0 / (controls.length + 1));
+    return controlCount * FastLog.log(SPARED_FACTOR)
+            - (count + controlCount) * FastLog.log(share + SPARED_FACTOR * (1 - share))
+        >= MIN_SPARED_EVIDENCE;
   }
 
   /** Returns the links with an ongoing loss in the latest window. */
@@ -213,13 +253,12 @@ public final class SampledLossMonitor {
     TopologyChange.replaceKeys(causes, change::mapDirectedLink);
     TopologyChange.replaceKeys(namedFaults, change::mapDirectedLink);
     selector.clearScores();
-    gaps.changeTopology(change);
   }
 
   public void writeTo(BinaryWriter writer) {
     writer.writeList(windows, LossWindow::writeTo);
     selector.writeTo(writer);
-    gaps.writeTo(writer);
+
     writer.writeList(
         namedFaults.entrySet(),
         (entry, _) ->
@@ -236,7 +275,7 @@ public final class SampledLossMonitor {
     SampledLossMonitor monitor = new SampledLossMonitor();
     monitor.windows.addAll(reader.readList(LossWindow::readFrom));
     monitor.selector.readScores(reader);
-    monitor.gaps.readHistories(reader);
+
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       monitor.namedFaults.put(
           reader.readVarInt(), new NamedFault(reader.readFloat(), reader.readFloat()));

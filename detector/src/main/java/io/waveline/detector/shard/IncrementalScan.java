@@ -6,6 +6,7 @@ import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.CountSummary;
 import io.waveline.detector.rounds.EvidenceQuery;
 import io.waveline.detector.rounds.EvidenceSummary;
+import io.waveline.detector.sampling.SwitchSamples;
 import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.flow.FlowMessage;
 import io.waveline.window.MessageList;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** Passes each message of a growing list to a {@link CountScan} once its routes are known. */
 public final class IncrementalScan {
@@ -81,12 +83,22 @@ public final class IncrementalScan {
   }
 
   /** Completes the scan of a frozen window whose routes are all known, and returns it. */
-  public CountScan countRemainingMessages(MessageList sflowMessages) {
+  public CountScan countRemainingMessages(
+      MessageList sflowMessages, Consumer<SwitchSamples> observer) {
     countReadyMessages();
     scan.sampleFilter.sumPackets(sflowMessages, messages);
-    SampleJoiner.joinSamples(sflowMessages, scan.sampleFilter::acceptSample, scan::addMessage);
     SampleJoiner.joinSamples(
-        SampleJoiner.selectPacketReports(messages), (_, _, _) -> true, scan::addMessage);
+        sflowMessages,
+        context.startMs(),
+        observer,
+        scan.sampleFilter::acceptSample,
+        scan::addMessage);
+    SampleJoiner.joinSamples(
+        SampleJoiner.selectPacketReports(messages),
+        context.startMs(),
+        observer,
+        (_, _, _) -> true,
+        scan::addMessage);
     return scan;
   }
 
@@ -96,7 +108,7 @@ public final class IncrementalScan {
         query,
         () -> {
           nextIndex = 0;
-          countRemainingMessages(sflowMessages);
+          countRemainingMessages(sflowMessages, _ -> {});
         });
   }
 

@@ -1,64 +1,54 @@
 package io.waveline.detector.shard;
 
+import io.waveline.detector.sampling.SwitchSamples;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowMessageWriter;
-import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
 import io.waveline.flow.SampleDetails;
 import io.waveline.window.MessageList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Joins the packet samples that one exporter took of one flow in a window into a flow record. */
 public final class SampleJoiner {
   private static final int RECORDS_PER_MESSAGE = 32;
-
-  private final MessageList messages;
-  private final SamplePredicate predicate;
-  private final ObjIntConsumer<FlowMessage> consumer;
-  private final FlowMessage message = new FlowMessage();
-  private final FlowMessageWriter writer = new FlowMessageWriter();
-  private final RecordColumns columns = new RecordColumns();
-  private final Map<FlowId, JoinedSamples> flows = new LinkedHashMap<>();
-
-  private long latestExportTimeMs;
 
   /** Selects the samples that count. */
   public interface SamplePredicate {
     boolean acceptSample(int exporter, RecordColumns samples, int row);
   }
 
-  private record FlowId(
-      long sourceHigh,
-      long sourceLow,
-      long destinationHigh,
-      long destinationLow,
-      int ports,
-      int protocol,
-      int egressIfindex,
-      int samplingInterval,
-      int flags) {}
-
-  private SampleJoiner(
-      MessageList messages, SamplePredicate predicate, ObjIntConsumer<FlowMessage> consumer) {
-    this.messages = messages;
-    this.predicate = predicate;
-    this.consumer = consumer;
-  }
+  private SampleJoiner() {}
 
   /**
    * Passes messages of joined records to {@code consumer}, each with its exporting switch.
    *
    * @param messages by exporter, and in an order that is the same on every node
+   * @param observer receives all samples of each switch before they are joined
    */
   public static void joinSamples(
-      MessageList messages, SamplePredicate predicate, ObjIntConsumer<FlowMessage> consumer) {
-    new SampleJoiner(messages, predicate, consumer).joinExporters();
+      MessageList messages,
+      long windowStartMs,
+      Consumer<SwitchSamples> observer,
+      SamplePredicate predicate,
+      ObjIntConsumer<FlowMessage> consumer) {
+    FlowMessage message = new FlowMessage();
+    for (int index = 0; index < messages.size(); index++) {
+      if (messages.getExporterSwitch(index) == Topology.NONE) {
+        // Exporters outside the inventory are not told apart, and have no sampling mode.
+        consumer.accept(messages.getMessage(index, message), Topology.NONE);
+      }
+    }
+    FlowMessageWriter writer = new FlowMessageWriter();
+    SwitchSamples.forEachSwitch(
+        messages,
+        windowStartMs,
+        observer.andThen(samples -> writeFlows(samples, predicate, writer, consumer)));
   }
 
   /** Returns whether the records of {@code message} are single packets, which are joined. */
@@ -89,64 +79,48 @@ public final class SampleJoiner {
     return reports;
   }
 
-  private void joinExporters() {
-    for (int index = 0; index < messages.size(); index++) {
-      int exporter = messages.getExporterSwitch(index);
-      messages.getMessage(index, message);
-      if (exporter == Topology.NONE) {
-        // Exporters outside the inventory are not told apart, and have no sampling mode.
-        consumer.accept(message, exporter);
+  private static void writeFlows(
+      SwitchSamples samples,
+      SamplePredicate predicate,
+      FlowMessageWriter writer,
+      ObjIntConsumer<FlowMessage> consumer) {
+    long exportTimeMs = samples.findLatestExportTimeMs();
+    int writtenCount = 0;
+    for (int flow = 0; flow < samples.getFlowCount(); flow++) {
+      JoinedSamples joined = joinFlow(samples, flow, predicate);
+      if (joined == null) {
         continue;
       }
-      latestExportTimeMs = Math.max(latestExportTimeMs, message.getExportTimeMs());
-      addSamples(exporter);
-      if (index + 1 == messages.size() || messages.getExporterSwitch(index + 1) != exporter) {
-        writeFlows(exporter);
+      if (writtenCount % RECORDS_PER_MESSAGE == 0) {
+        writer.start(samples.getLastMessage().getExporter(), 0, writtenCount, exportTimeMs);
       }
+      writer.addRecord(joined.finishRecord());
+      if (++writtenCount % RECORDS_PER_MESSAGE == 0) {
+        consumer.accept(writer.finish(), samples.getExporter());
+      }
+    }
+    if (writtenCount % RECORDS_PER_MESSAGE != 0) {
+      consumer.accept(writer.finish(), samples.getExporter());
     }
   }
 
-  private void addSamples(int exporter) {
-    columns.clear();
-    message.appendRecords(columns);
-    for (int row = 0; row < columns.size; row++) {
-      if (!predicate.acceptSample(exporter, columns, row)) {
+  private static @Nullable JoinedSamples joinFlow(
+      SwitchSamples samples, int flow, SamplePredicate predicate) {
+    RecordColumns columns = samples.columns;
+    JoinedSamples joined = null;
+    for (int row = samples.getFirstRow(flow);
+        row != SwitchSamples.NO_ROW;
+        row = samples.getNextRow(row)) {
+      if (!predicate.acceptSample(samples.getExporter(), columns, row)) {
         continue;
       }
       columns.octets[row] += SampleDetails.getUnreportedBytes(columns.sampleDetails[row]);
-      FlowId id =
-          new FlowId(
-              columns.sourceHigh[row],
-              columns.sourceLow[row],
-              columns.destinationHigh[row],
-              columns.destinationLow[row],
-              columns.sourcePort[row] << Short.SIZE | columns.destinationPort[row],
-              columns.protocol[row],
-              columns.egressIfindex[row],
-              columns.samplingInterval[row],
-              columns.flags[row] & (FlowRecord.EGRESS | FlowRecord.NOT_FORWARDED));
-      JoinedSamples flow = flows.get(id);
-      if (flow == null) {
-        flows.put(id, new JoinedSamples(columns, row));
+      if (joined == null) {
+        joined = new JoinedSamples(columns, row);
       } else {
-        flow.addSample(columns, row);
+        joined.addSample(columns, row);
       }
     }
-  }
-
-  /** Writes the joined flows as messages of the present message's exporter. */
-  private void writeFlows(int exporter) {
-    int writtenCount = 0;
-    for (JoinedSamples flow : flows.values()) {
-      if (writtenCount % RECORDS_PER_MESSAGE == 0) {
-        writer.start(message.getExporter(), 0, writtenCount, latestExportTimeMs);
-      }
-      writer.addRecord(flow.finishRecord());
-      if (++writtenCount % RECORDS_PER_MESSAGE == 0 || writtenCount == flows.size()) {
-        consumer.accept(writer.finish(), exporter);
-      }
-    }
-    flows.clear();
-    latestExportTimeMs = 0;
+    return joined;
   }
 }

@@ -51,14 +51,32 @@ final class RouteProbes {
 
   /** Returns the expected number of probes that cross the link at {@code timeMs}. */
   double countCrossings(long timeMs) {
-    double count = 0;
-    for (FlowKey probe : probes) {
+    return countCrossings(new int[] {directedLink}, timeMs, PROBE_COUNT)[0];
+  }
+
+  /**
+   * Returns the link's share of the probes that cross it or {@code otherLinks} at {@code timeMs}.
+   */
+  double computeShare(int[] otherLinks, long timeMs) {
+    double[] counts =
+        countCrossings(
+            IntStream.concat(IntStream.of(directedLink), IntStream.of(otherLinks)).toArray(),
+            timeMs,
+            PROBE_COUNT / 4);
+    return counts[0] == 0 ? 0 : counts[0] / Arrays.stream(counts).reduce(0, Double::sum);
+  }
+
+  private double[] countCrossings(int[] links, long timeMs, int probeCount) {
+    double[] counts = new double[links.length];
+    for (FlowKey probe : probes.subList(0, probeCount)) {
       for (LinkBundle hop : tracer.traceFlow(probe, timeMs, timeMs).hops()) {
-        int index = Arrays.binarySearch(hop.directedLinks(), directedLink);
-        count += index < 0 ? 0 : hop.probabilities()[index];
+        for (int position = 0; position < links.length; position++) {
+          int index = Arrays.binarySearch(hop.directedLinks(), links[position]);
+          counts[position] += index < 0 ? 0 : hop.probabilities()[index];
+        }
       }
     }
-    return count;
+    return counts;
   }
 
   /** Draws a host below {@code end}, or any host if that is the upper end of the link. */
