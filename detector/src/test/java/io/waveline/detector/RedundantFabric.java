@@ -18,6 +18,7 @@ import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
+import io.waveline.flow.SampleDetails;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
 import io.waveline.window.WindowContext;
@@ -60,6 +61,12 @@ final class RedundantFabric {
 
   int workerCount = 1;
 
+  /** Whether the first and the last leaf sample one segment and one ACK of each flow. */
+  boolean isPacketSampled;
+
+  /** Whether those samples have TCP headers, or are flow records of one packet. */
+  boolean hasHeaders = true;
+
   /** Cables that no hash selects. */
   final Set<String> downLinks = new HashSet<>();
 
@@ -74,11 +81,14 @@ final class RedundantFabric {
   private final StreamedWindows streamedWindows = new StreamedWindows();
   private final RoutingHistory history = new RoutingHistory();
   private final long[] sequences = new long[2 * RACK_COUNT];
-  private byte[] checkpoint = {};
+  byte[] checkpoint = {};
   private Topology previousTopology;
 
   /** One direction of a flow. Its links are cable ids followed by " up" or " down". */
-  record Path(int leaf, int ingressIfindex, int egressIfindex, List<String> links) {}
+  record Path(List<Hop> hops, List<String> links) {}
+
+  /** The passage of a {@link Path} through a leaf. */
+  record Hop(int leaf, int ingressIfindex, int egressIfindex) {}
 
   /** A flow that a test can change before it is exported. */
   final class Flow {
@@ -92,6 +102,10 @@ final class RedundantFabric {
     double durationMs = (0.2 + (double) octets / 125_000) * Math.exp(0.3 * random.nextGaussian());
     boolean isStalled;
     boolean isExported = true;
+    boolean hasSack;
+
+    /** Whether the only sampled packet is a SYN at the first leaf. */
+    boolean isAttempt;
 
     /**
      * Returns whether the data or the ACKs take a directed link that starts with {@code prefix}.
@@ -203,14 +217,18 @@ final class RedundantFabric {
     FlowMessageWriter writer = new FlowMessageWriter();
     writer.start(TestFabric.getExporterAddress(leaf), 0, sequences[leaf], exportTimeMs);
     for (Flow flow : flows) {
-      if (flow.isExported
-          && flow.data.leaf == leaf
-          && flow.endMs / 1000 + 1 == exportTimeMs / 1000) {
+      if (!flow.isExported || flow.endMs / 1000 + 1 != exportTimeMs / 1000) {
+        continue;
+      }
+      Hop hop = flow.data.hops.getFirst();
+      if (isPacketSampled) {
+        exportSamples(leaf, flow, writer);
+      } else if (hop.leaf == leaf) {
         FlowRecord record =
             TestFabric.createRecord(
                 flow.key, flow.isStalled, flow.octets, flow.durationMs, flow.endMs);
-        record.ingressIfindex = flow.data.ingressIfindex;
-        record.egressIfindex = flow.data.egressIfindex;
+        record.ingressIfindex = hop.ingressIfindex;
+        record.egressIfindex = hop.egressIfindex;
         if (reportsUnlistedPorts) {
           record.tcpSequence = record.egressIfindex;
           record.ingressIfindex += UNLISTED_IFINDEX_OFFSET;
@@ -223,6 +241,37 @@ final class RedundantFabric {
     if (writer.getRecordCount() > 0) {
       messages.add(writer.finish().toByteArray());
     }
+  }
+
+  private void exportSamples(int leaf, Flow flow, FlowMessageWriter writer) {
+    int established = SampleDetails.TCP | SampleDetails.ESTABLISHED;
+    for (Hop hop : flow.isAttempt ? flow.data.hops.subList(0, 1) : flow.data.hops) {
+      if (hop.leaf == leaf) {
+        writer.addRecord(
+            flow.isAttempt
+                ? createSample(flow, flow.key, hop, 60, SampleDetails.TCP | SampleDetails.SYN)
+                : createSample(flow, flow.key, hop, 1500, established | SampleDetails.HAS_PAYLOAD));
+      }
+    }
+    for (Hop hop : flow.acks.hops) {
+      if (hop.leaf == leaf && !flow.isAttempt) {
+        int ackBytes = (flow.key.source().isIpv4() ? 52 : 72) + (flow.hasSack ? 12 : 0);
+        int details = established | (flow.hasSack ? SampleDetails.SACK : 0);
+        writer.addRecord(createSample(flow, flow.key.reverse(), hop, ackBytes, details));
+      }
+    }
+  }
+
+  private FlowRecord createSample(Flow flow, FlowKey key, Hop hop, int octets, int details) {
+    FlowRecord record = TestFabric.createRecord(key, flow.isAttempt, 0, 0, flow.endMs);
+    record.packets = 1;
+    record.octets = octets;
+    record.startUs = record.endUs;
+    record.tcpFlags = flow.isAttempt ? record.tcpFlags : FlowRecord.TCP_ACK;
+    record.sampleDetails = hasHeaders ? details : 0;
+    record.ingressIfindex = hop.ingressIfindex;
+    record.egressIfindex = hop.egressIfindex;
+    return record;
   }
 
   private FlowKey createKey(int source, int destination) {
@@ -243,7 +292,8 @@ final class RedundantFabric {
     int leaf = getLeaf(sender, cable);
     List<String> links = new ArrayList<>(List.of("h%d-%d up".formatted(sender, cable)));
     int lastLeaf = leaf;
-    int egressIfindex = 0;
+    List<Hop> hops = new ArrayList<>();
+    int ingressIfindex = reportIfindex(getHostIfindex(sender, cable));
     if (sender / HOSTS_PER_RACK != receiver / HOSTS_PER_RACK) {
       int spine = Ecmp.selectMember(Ecmp.computeHash(EcmpHash.MURMUR3, leaf, key), SPINE_COUNT);
       lastLeaf =
@@ -252,17 +302,17 @@ final class RedundantFabric {
       String downlink = "t%d-s%d".formatted(lastLeaf, spine);
       int member = selectCable(uplink, random.nextInt(2));
       links.add(uplink + "-" + member + " up");
-      links.add(downlink + "-" + selectCable(downlink, random.nextInt(2)) + " down");
-      egressIfindex = reportIfindex(FIRST_UPLINK_IFINDEX + 2 * spine + member);
+      int lastMember = selectCable(downlink, random.nextInt(2));
+      links.add(downlink + "-" + lastMember + " down");
+      hops.add(
+          new Hop(leaf, ingressIfindex, reportIfindex(FIRST_UPLINK_IFINDEX + 2 * spine + member)));
+      ingressIfindex = reportIfindex(FIRST_UPLINK_IFINDEX + 2 * spine + lastMember);
     }
     int lastCable =
         leavesPerRack == 2 ? lastLeaf % 2 : selectCable("h" + receiver, random.nextInt(2));
     links.add("h%d-%d down".formatted(receiver, lastCable));
-    return new Path(
-        leaf,
-        reportIfindex(getHostIfindex(sender, cable)),
-        egressIfindex == 0 ? reportIfindex(getHostIfindex(receiver, lastCable)) : egressIfindex,
-        links);
+    hops.add(new Hop(lastLeaf, ingressIfindex, reportIfindex(getHostIfindex(receiver, lastCable))));
+    return new Path(hops, links);
   }
 
   private int selectCable(String name, int preferred) {
@@ -293,8 +343,11 @@ final class RedundantFabric {
               TestFabric.getExporterAddress(leaf),
               EcmpHash.MURMUR3,
               leaf,
-              SamplingMode.FLOW,
-              1));
+              isPacketSampled ? SamplingMode.PACKET : SamplingMode.FLOW,
+              isPacketSampled ? 1024 : 1,
+              false,
+              isPacketSampled,
+              isPacketSampled));
       for (int port = 0; port < 2 * SPINE_COUNT; port++) {
         addLink(
             builder,
