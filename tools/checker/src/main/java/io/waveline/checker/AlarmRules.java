@@ -88,21 +88,32 @@ final class AlarmRules {
 
   /**
    * P3 takes precedence over P4 when too few of a fault's windows were delivered. Its time in
-   * maintenance or without a route feed does not count toward its duration.
+   * maintenance, without a route feed, or in skipped windows that had no ready majority does not
+   * count toward its duration.
    */
   private boolean isPromised(LinkFault fault) {
     int completeCount = 0;
     long unmonitoredMs = 0;
+    Map<Long, JsonNode> windows = history.getWindowsByStart();
     long firstMs = Math.ceilDiv(fault.startMs(), Workload.WINDOW_MS) * Workload.WINDOW_MS;
     for (long windowMs = firstMs; windowMs < fault.endMs(); windowMs += Workload.WINDOW_MS) {
       completeCount += history.ledger.getTotals(windowMs).late() == 0 ? 1 : 0;
-      if (history.isRouteFeedStalled(windowMs)
-          || history.isInMaintenance(fault.getLinkId(), windowMs)) {
+      if (history.isRouteFeedStalled(fault.link(), windowMs)
+          || history.isInMaintenance(fault.getLinkId(), windowMs)
+          || isSkippedInOutage(windows.get(windowMs))) {
         unmonitoredMs += Workload.WINDOW_MS;
       }
     }
     return fault.endMs() - fault.startMs() - unmonitoredMs >= PROMISED_FAULT_DURATION_MS
         && completeCount >= MIN_COMPLETE_WINDOWS;
+  }
+
+  private boolean isSkippedInOutage(@Nullable JsonNode window) {
+    return window != null
+        && window.has("skipped")
+        && history.countReadySeconds(
+                window.path("start_ms").asLong(0), window.path("end_ms").asLong(0))
+            == 0;
   }
 
   /** Returns the fault's alarm, or an earlier advisory if that suffices for its kind. */

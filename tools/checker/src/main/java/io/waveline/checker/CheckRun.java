@@ -84,7 +84,9 @@ final class CheckRun implements AutoCloseable {
             ? options.workload.createWorkload()
             : options.workload.createSharedWorkload();
     history = new History(workload, nodes, deployment.senders == Senders.RELAYS, eventLog);
-    windowRules = new WindowRules(history, deployment);
+    windowRules =
+        new WindowRules(
+            history, deployment, options.areSendersLive || deployment.senders == Senders.RELAYS);
     alarmRules = new AlarmRules(history);
     webhook =
         deployment.webhookAddress == null
@@ -155,6 +157,9 @@ final class CheckRun implements AutoCloseable {
       startTask("observer", () -> observer.pollNode(workload.endMs));
     }
     startTask("sampler", this::sampleAvailability);
+    if (deployment.hasOperator) {
+      startTask("maintenance", () -> MaintenanceOperator.startPeriods(history, api));
+    }
     if (deployment.senders == Senders.RELAYS) {
       return List.of(startTask("verifier", this::verifyFinalWindow));
     }
@@ -172,7 +177,14 @@ final class CheckRun implements AutoCloseable {
 
   private Thread startSender(int index, long fromMs) {
     MessageSource source = new MessageSource(history.workload, index, fromMs);
-    Sender sender = new Sender(history.workload, source, createPool(), history.ledger, eventLog);
+    Sender sender =
+        new Sender(
+            history.workload,
+            source,
+            createPool(),
+            history.ledger,
+            eventLog,
+            options.areSendersLive);
     return startTask("sender-" + index, sender::deliverMessages);
   }
 
@@ -255,6 +267,9 @@ final class CheckRun implements AutoCloseable {
   private Report checkHistory(boolean isFinal, int analyzedWindowCount) throws IOException {
     long nowMs = System.currentTimeMillis();
     Workload workload = history.workload;
+    if (deployment.failureLog != null) {
+      FailureLog.readFailures(deployment.failureLog, history);
+    }
     windowRules.checkWindows(nowMs);
     alarmRules.checkEvents(isFinal);
     List<Naming> namings = alarmRules.checkFaults(nowMs, isFinal);

@@ -10,7 +10,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Deliveries {
   /** The fields in which an event's described form differs from the feed's. */
   private static final List<String> DESCRIPTION_FIELDS =
-      List.of("explanation", "headline", "locations", "url");
+      List.of("explanation", "headline", "locations", "url", "precision");
 
   record Receipt(long offset, long receivedMs, JsonNode event) {}
 

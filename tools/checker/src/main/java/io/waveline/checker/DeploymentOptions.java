@@ -1,6 +1,7 @@
 package io.waveline.checker;
 
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -23,6 +24,17 @@ final class DeploymentOptions {
       paramLabel = "HOST:PORT",
       description = "Listens here as the cluster's webhook receiver.")
   @Nullable InetSocketAddress webhookAddress;
+
+  @Option(
+      names = "--failure-log",
+      paramLabel = "FILE",
+      description = "JSON lines in which the injector states stalls of route feeds and partitions.")
+  @Nullable Path failureLog;
+
+  @Option(
+      names = "--operator",
+      description = "Also request maintenance and drains through random nodes.")
+  boolean hasOperator;
 
   @Option(
       names = "--single-failures",

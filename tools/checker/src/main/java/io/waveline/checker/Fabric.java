@@ -52,6 +52,13 @@ record Fabric(int rackCount, int regionCount) {
     return "spine" + (pod * SPINE_COUNT + spine);
   }
 
+  /** Returns whether the rack of a host link or uplink, or its spines, are in {@code region}. */
+  boolean isRoutedIn(int link, int region) {
+    int rack =
+        link < getHostCount() ? link / HOSTS_PER_RACK : (link - getHostCount()) / SPINE_COUNT;
+    return getRegion(rack) == region || getRegion(rack - rack % RACKS_PER_POD) == region;
+  }
+
   /** Returns a filter for the racks in {@code region}. */
   IntPredicate createRegionFilter(int region) {
     if (region < 0 || region >= regionCount) {
@@ -226,12 +233,12 @@ record Fabric(int rackCount, int regionCount) {
     for (int rack = 0; rack < rackCount; rack++) {
       devices.append(
           "rack%d,tor,region%d,%s,crc32,%d,flow,1\n"
-              .formatted(rack, rack % regionCount, formatAddress(getRackAddress(rack)), rack));
+              .formatted(rack, getRegion(rack), formatAddress(getRackAddress(rack)), rack));
       for (int port = 1; port <= HOSTS_PER_RACK; port++) {
         int host = rack * HOSTS_PER_RACK + port - 1;
         devices.append(
             "host%d,host,region%d,%s,,,,\n"
-                .formatted(host, rack % regionCount, formatAddress(getHostAddress(host))));
+                .formatted(host, getRegion(rack), formatAddress(getHostAddress(host))));
         links.append("%s,host%d,1,rack%d,%d,100\n".formatted(getLinkId(host), host, rack, port));
       }
       for (int spine = 0; spine < SPINE_COUNT; spine++) {

@@ -6,9 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 
@@ -21,8 +19,6 @@ final class FaultInjector {
 
   /** Longer than windows may pause, so the cluster must stop waiting for the feed. */
   private static final long ROUTE_FEED_STALL_MS = 70_000;
-
-  private static final long MAINTENANCE_MS = 45_000;
 
   enum Fault {
     KILL,
@@ -88,7 +84,11 @@ final class FaultInjector {
       return;
     }
     if (fault == Fault.MAINTENANCE) {
-      startMaintenance(history.nodes.get(nodes.getFirst()));
+      try (ApiClient api = new ApiClient(null)) {
+        String node = history.nodes.get(nodes.getFirst());
+        MaintenanceOperator.sendRequest(
+            history, api, node, MaintenanceOperator.formatRequest(history));
+      }
     }
     if (fault == Fault.KILL_REPEATEDLY) {
       killRepeatedly(System.currentTimeMillis() + outageMs);
@@ -113,23 +113,6 @@ final class FaultInjector {
     }
     Thread.sleep(outageMs);
     cluster.startNodes(nodes);
-  }
-
-  /** Selects the link of the fault whose onset is nearest. */
-  private void startMaintenance(String node) throws IOException, InterruptedException {
-    long nowMs = System.currentTimeMillis();
-    String link =
-        history.workload.faults.stream()
-            .min(Comparator.comparingLong(fault -> Math.abs(fault.startMs() - nowMs)))
-            .map(Workload.LinkFault::getLinkId)
-            .orElse(Fabric.getLinkId(0));
-    String request =
-        ApiClient.JSON.writeValueAsString(
-            Map.of("link", link, "reason", "check", "duration_ms", MAINTENANCE_MS));
-    try (ApiClient api = new ApiClient(null)) {
-      history.maintenance.add(
-          MaintenanceRules.Period.parseLine(api.post(node + MaintenanceRules.PATH, request, 30)));
-    }
   }
 
   /** Restarts random nodes without waiting, so that faults also hit elections and recovery. */

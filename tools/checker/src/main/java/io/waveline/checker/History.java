@@ -1,8 +1,10 @@
 package io.waveline.checker;
 
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,6 +30,12 @@ final class History {
   /** The end of each stall of the route feed, by its start. */
   final ConcurrentSkipListMap<Long, Long> routeFeedStalls = new ConcurrentSkipListMap<>();
 
+  /** By its start, the region of each stall that does not affect the whole fabric. */
+  final Map<Long, Integer> stalledRegions = new ConcurrentHashMap<>();
+
+  /** The end of each partition that has no side with a majority, by its start. */
+  final ConcurrentSkipListMap<Long, Long> partitionsWithoutMajority = new ConcurrentSkipListMap<>();
+
   /** One sample a second, by wall clock time. */
   final ConcurrentSkipListMap<Long, Availability> availability = new ConcurrentSkipListMap<>();
 
@@ -50,6 +58,24 @@ final class History {
   boolean isRouteFeedStalled(long timeMs) {
     Map.Entry<Long, Long> stall = routeFeedStalls.floorEntry(timeMs);
     return stall != null && timeMs < stall.getValue();
+  }
+
+  /** Returns whether a stall can have made the routes over {@code link} unknown. */
+  boolean isRouteFeedStalled(int link, long timeMs) {
+    if (!isRouteFeedStalled(timeMs)) {
+      return false;
+    }
+    Integer region = stalledRegions.get(routeFeedStalls.floorKey(timeMs));
+    return region == null || workload.fabric.isRoutedIn(link, region);
+  }
+
+  /** A valid request may fail only with the status 503 or without an answer. */
+  void recordFailedRequest(IOException failure) {
+    if (failure instanceof ApiClient.StatusException answer && answer.status != 503) {
+      eventLog.recordViolation("protocol", failure.toString());
+    } else {
+      eventLog.recordEvent(failure.toString());
+    }
   }
 
   int getMajority() {

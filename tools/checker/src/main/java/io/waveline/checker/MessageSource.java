@@ -36,6 +36,18 @@ final class MessageSource {
     return watermarkMs;
   }
 
+  /** Returns how far the input has come, including what is not generated yet. */
+  long getLiveWatermarkMs(long nowMs) {
+    return Math.min(workload.endMs, nowMs - 1000 - 600L * senderIndex);
+  }
+
+  /** Omits the rest of a skipped span. Its messages that are generated must be answered late. */
+  void skipSpan(long startMs, long endMs) {
+    if (startMs <= watermarkMs && watermarkMs < endMs) {
+      watermarkMs = Math.min(endMs, workload.endMs);
+    }
+  }
+
   boolean isExhausted() {
     return watermarkMs == workload.endMs && probes.isEmpty();
   }

@@ -23,6 +23,11 @@ final class RunOptions {
   int settleSeconds = 180;
 
   @Option(
+      names = "--live",
+      description = "The checker's senders state that they are live, so a backlog may be skipped.")
+  boolean areSendersLive;
+
+  @Option(
       names = "--waveline",
       paramLabel = "WORD",
       description =

@@ -27,6 +27,7 @@ final class Sender {
   private static final int ACTIVE = 0;
   private static final int DRAINED = 1;
   private static final int LEAVING = 2;
+  private static final int NO_NEAREST_NODE = -1;
 
   private record BatchKey(long windowMs, int shardIndex) {}
 
@@ -60,6 +61,7 @@ final class Sender {
   private final ConnectionPool pool;
   private final Ledger ledger;
   private final EventLog eventLog;
+  private final boolean isLive;
   private final Map<Long, Batch> batches = new HashMap<>();
   private final List<Message> ungrouped = new ArrayList<>();
   private @Nullable Placement placement;
@@ -74,7 +76,9 @@ final class Sender {
       MessageSource source,
       ConnectionPool pool,
       Ledger ledger,
-      EventLog eventLog) {
+      EventLog eventLog,
+      boolean isLive) {
+    this.isLive = isLive;
     this.workload = workload;
     this.source = source;
     this.pool = pool;
@@ -123,6 +127,7 @@ final class Sender {
   }
 
   private void handleStatus(Connection connection, ByteBuffer body) {
+    int fieldsOffset = body.position();
     long attempt = body.getLong();
     long statusCommittedMs = body.getLong();
     long knownAttempt = placement == null ? 0 : placement.attempt();
@@ -133,6 +138,10 @@ final class Sender {
       acceptBeforeMs = body.getLong();
     }
     committedMs = Math.max(committedMs, statusCommittedMs);
+    // A skipped span follows four i64 fields and a count of one byte.
+    for (int offset = fieldsOffset + 33; offset + 16 <= body.limit(); offset += 16) {
+      source.skipSpan(body.getLong(offset), body.getLong(offset + 8));
+    }
   }
 
   private void handlePlacement(Placement next) {
@@ -259,10 +268,14 @@ final class Sender {
       }
     }
     int state = isLeaving ? LEAVING : watermarkMs == workload.endMs ? DRAINED : ACTIVE;
-    ByteBuffer frame = Connection.createFrame(Connection.HEARTBEAT, 34 + 4 * unreachable.size());
+    ByteBuffer frame =
+        Connection.createFrame(Connection.HEARTBEAT, (isLive ? 54 : 34) + 4 * unreachable.size());
     frame.putLong(senderId).putLong(current.attempt()).putLong(workload.startMs);
     frame.putLong(watermarkMs).put((byte) state).put((byte) unreachable.size());
     unreachable.forEach(frame::putInt);
+    if (isLive) {
+      frame.putInt(NO_NEAREST_NODE).putLong(0).putLong(source.getLiveWatermarkMs(nowMs));
+    }
     Connection connection =
         pool.isUnreachable(current.localizer())
             ? pool.selectServingConnection()

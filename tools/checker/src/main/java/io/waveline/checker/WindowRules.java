@@ -5,6 +5,7 @@ import io.waveline.checker.History.Availability;
 import io.waveline.checker.Ledger.Totals;
 import io.waveline.checker.Publications.Entry;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -21,8 +22,10 @@ final class WindowRules {
   private final History history;
   private final EventLog eventLog;
   private final DeploymentOptions deployment;
+  private final boolean areAllSendersLive;
 
-  WindowRules(History history, DeploymentOptions deployment) {
+  WindowRules(History history, DeploymentOptions deployment, boolean areAllSendersLive) {
+    this.areAllSendersLive = areAllSendersLive;
     this.history = history;
     this.eventLog = history.eventLog;
     this.deployment = deployment;
@@ -57,9 +60,10 @@ final class WindowRules {
       previousWindow = window;
       checkProgress(startMs, previousObservedMs, entry.observedMs());
       if (!deployment.isCheckerPartitioned) {
-        checkBacklog(totals);
+        checkBacklog(window, totals);
         checkMajority(window, nowMs);
       }
+      checkPartitions(window);
       previousObservedMs = entry.observedMs();
       startMs += Workload.WINDOW_MS;
     }
@@ -134,8 +138,8 @@ final class WindowRules {
     if (!List.of("backlog", "overload").contains(window.path("skipped").asString(""))) {
       eventLog.recordViolation("skip", "unknown reason in " + window);
     }
-    if (deployment.senders == Senders.CHECKER) {
-      eventLog.recordViolation("skip", "no sender is live, but this was skipped: " + window);
+    if (!areAllSendersLive) {
+      eventLog.recordViolation("skip", "a sender is not live, but this was skipped: " + window);
     }
     if ((previousWindow == null || !previousWindow.has("skipped"))
         && window.path("published_ms").asLong(0) - window.path("end_ms").asLong(0)
@@ -144,8 +148,17 @@ final class WindowRules {
     }
   }
 
-  private void checkBacklog(Totals totals) {
-    if (totals.lateInTime() > 0) {
+  private void checkPartitions(JsonNode window) {
+    Map.Entry<Long, Long> partition =
+        history.partitionsWithoutMajority.lowerEntry(window.path("end_ms").asLong(0));
+    if (partition != null && window.path("published_ms").asLong(0) < partition.getValue()) {
+      eventLog.recordViolation(
+          "majority", "published in a partition without a majority: " + window);
+    }
+  }
+
+  private void checkBacklog(JsonNode window, Totals totals) {
+    if (totals.lateInTime() > 0 && !window.has("skipped")) {
       eventLog.recordViolation(
           "backlog", "window " + totals.startMs() + " closed without a live sender's messages");
     }

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,7 @@ class RulesTest {
   private final List<ObjectNode> windows = new ArrayList<>();
   private final List<ObjectNode> events = new ArrayList<>();
   private final List<ObjectNode> advisories = new ArrayList<>();
+  private boolean areSendersLive;
   private long observationDelayMs = 8000;
 
   RulesTest() {
@@ -154,7 +156,7 @@ class RulesTest {
 
   private List<String> checkHistory() {
     long nowMs = START_MS + 400_000;
-    WindowRules windowRules = new WindowRules(history, new DeploymentOptions());
+    WindowRules windowRules = new WindowRules(history, new DeploymentOptions(), areSendersLive);
     windowRules.checkWindows(nowMs);
     windowRules.checkConvergence();
     AlarmRules alarmRules = new AlarmRules(history);
@@ -167,6 +169,19 @@ class RulesTest {
 
   private void changeRecordCount(int difference) {
     windows.get(3).put("record_count", windows.get(3).get("record_count").asInt() + difference);
+  }
+
+  /** All racks and spines are in region 0. */
+  private void missLastFaultInStall(int region) {
+    events.removeLast();
+    history.routeFeedStalls.put(getStartMs(26), getStartMs(40));
+    history.stalledRegions.put(getStartMs(26), region);
+  }
+
+  private void missLastFaultInSkippedWindows() {
+    areSendersLive = true;
+    events.removeLast();
+    windows.subList(26, 32).forEach(window -> window.put("skipped", "backlog"));
   }
 
   private static Arguments createCase(String name, String pattern, Consumer<RulesTest> change) {
@@ -192,12 +207,24 @@ class RulesTest {
             test -> test.windows.get(3).put("skipped", "overload")),
         createCase(
             "a skipped window of a sender that is not live",
-            "skip: no sender is live.*",
+            "skip: a sender is not live.*",
             test -> test.windows.get(3).put("skipped", "backlog")),
         createCase(
             "a window that is skipped on time",
             "skip: skipped without a backlog.*",
             test -> test.windows.get(3).put("skipped", "backlog")),
+        createCase(
+            "a window that is published in a partition without a majority",
+            "majority: published in a partition.*",
+            test -> test.history.partitionsWithoutMajority.put(getStartMs(3), getStartMs(6))),
+        createCase(
+            "a missed fault while the routes of another region are unknown",
+            "P4: .*not named.*",
+            test -> test.missLastFaultInStall(1)),
+        createCase(
+            "a missed fault in windows that are skipped despite a majority",
+            "P4: .*not named.*",
+            RulesTest::missLastFaultInSkippedWindows),
         createCase("lost record", "P1: .*record_count.*", t -> t.changeRecordCount(-1)),
         createCase("record counted twice", "P1: .*record_count.*", t -> t.changeRecordCount(1)),
         createCase(
@@ -311,6 +338,36 @@ class RulesTest {
     windows.forEach(window -> window.put("published_ms", START_MS + 330_000));
     publishHistory();
     assertThat(checkHistory()).isEmpty();
+  }
+
+  @Test
+  void acceptsAMissedFaultOnUnknownRoutes() {
+    missLastFaultInStall(0);
+    publishHistory();
+    assertThat(checkHistory()).isEmpty();
+  }
+
+  @Test
+  void excusesAMissedFaultInTheSkippedWindowsOfAnOutage() {
+    missLastFaultInSkippedWindows();
+    setAvailability(130, 160, new Availability(1, 0));
+    publishHistory();
+    assertThat(checkHistory()).noneMatch(violation -> violation.startsWith("P4"));
+  }
+
+  @Test
+  void readsTheCompleteLinesOfAFailureLog(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("failures.jsonl"),
+            """
+            {"kind":"route_feed_stall","region":1,"start_ms":10,"end_ms":20}
+            {"kind":"no_majority","start_ms":30,"end_ms":40}
+            {"kind":"no_maj""");
+    FailureLog.readFailures(file, history);
+    assertThat(history.routeFeedStalls).isEqualTo(Map.of(10L, 20L));
+    assertThat(history.stalledRegions).isEqualTo(Map.of(10L, 1));
+    assertThat(history.partitionsWithoutMajority).isEqualTo(Map.of(30L, 40L));
   }
 
   @ParameterizedTest
