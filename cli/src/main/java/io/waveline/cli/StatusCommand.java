@@ -83,7 +83,10 @@ final class StatusCommand implements Callable<Integer> {
     status
         .maintenance()
         .forEach(period -> fields.printField("Maintenance", period.formatSummary()));
-    fields.printField("Analysis", "version " + status.analysisVersion());
+    // A cluster activates its build's analysis version only once it has a topology.
+    if (status.hasTopology()) {
+      fields.printField("Analysis", "version " + status.analysisVersion());
+    }
     fields.printField("Senders", status.senders().size());
     fields.printField(
         "Routes",

@@ -62,7 +62,9 @@ public record Monitoring(
     }
 
     public String formatSummary() {
-      return String.format(Locale.ROOT, "%s (%,d links, %.1f%%)", summary, linkCount, 100 * share);
+      return linkCount == 0
+          ? summary
+          : String.format(Locale.ROOT, "%s (%,d links, %.1f%%)", summary, linkCount, 100 * share);
     }
   }
 
