@@ -1,5 +1,6 @@
 package io.waveline.detector;
 
+import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.observation.Observation;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.window.verdict.AlarmChange;
@@ -17,25 +18,35 @@ import java.util.stream.Collectors;
 final class AlarmAnnotator {
   private final RoutingView routing;
   private final DrainSafety.Loads loads;
+  private final IntPredicate isNamed;
   private final IntPredicate isImpaired;
   private final Set<String> newlyAdvisedLinks = new HashSet<>();
   private final Set<String> congestedLinks = new HashSet<>();
 
-  /**
-   * {@code isImpaired} selects the links with an open alarm, or an advisory of an earlier window.
-   */
-  AlarmAnnotator(Observation observation, DrainLoads drainLoads, IntPredicate isImpaired) {
+  AlarmAnnotator(Observation observation, DrainLoads drainLoads, Lifecycle lifecycle) {
     routing = observation.context().routing();
-    this.isImpaired =
-        isImpaired
-            .or(observation::isUnobserved)
-            .or(link -> newlyAdvisedLinks.contains(routing.getTopology().getLinkId(link)));
+    isNamed = link -> lifecycle.isImpaired(link) || (!newlyAdvisedLinks.isEmpty() && newlyAdvisedLinks.contains(routing.getTopology().getLinkId(link)));
+    isImpaired = isNamed.or(lifecycle::isOutOfService).or(observation::isUnobserved);
     loads =
         new DrainSafety.Loads(
             drainLoads::getLatestUtilization,
             drainLoads::getUsualUtilization,
             link -> congestedLinks.contains(routing.getTopology().getLinkId(link)),
             drainLoads::isKnown);
+  }
+
+  /** Returns whether {@code link} has an open alarm or advisory. */
+  boolean isNamed(int link) {
+    return isNamed.test(link);
+  }
+
+  /** Returns whether {@code link} is no remaining capacity. */
+  boolean isImpaired(int link) {
+    return isImpaired.test(link);
+  }
+
+  DrainSafety.Loads getLoads() {
+    return loads;
   }
 
   Detection annotateDetection(Detection detection) {

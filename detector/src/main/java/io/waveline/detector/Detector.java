@@ -1,5 +1,7 @@
 package io.waveline.detector;
 
+import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.drain.DrainQuery;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.coverage.WindowCoverage;
@@ -96,6 +98,7 @@ public final class Detector {
   private boolean hasLearnedTraffic;
   private @Nullable CountedWindow counted;
   private @Nullable Detection detection;
+  private @Nullable DrainObserver drainObserver;
 
   private record FilteredCounts(LinkCounts counts, List<CandidateFilter.Hit> hits) {}
 
@@ -204,6 +207,11 @@ public final class Detector {
 
   public Detection getDetection() {
     return Objects.requireNonNull(detection, "the detector has rounds left");
+  }
+
+  /** Follows the last round. An incomplete window, or one of the warm-up, observes nothing. */
+  public List<DrainObservation> observeDrains(List<DrainQuery> queries) {
+    return drainObserver == null || queries.isEmpty() ? List.of() : drainObserver.observeDrains(queries);
   }
 
   public void writeTo(Checkpoint checkpoint) {
@@ -394,14 +402,11 @@ public final class Detector {
     Details details = reports.createDetails(diagnostics).withFindings(allFindings, slowHostLinks);
 
     outsideLoad.addWindow(window.statistics, context.topology(), isComplete);
-    Detection result =
-        new AlarmAnnotator(
-                observation,
-                new DrainLoads(observation, outsideLoad),
-                link -> lifecycle.isImpaired(link) || lifecycle.isOutOfService(link))
-            .annotateDetection(
-                new Detection(
-                    lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details));
+    AlarmAnnotator annotator = new AlarmAnnotator(observation, new DrainLoads(observation, outsideLoad), lifecycle);
+    Detection result = annotator.annotateDetection(new Detection(lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details));
+    if (isComplete && !isWarmingUp()) {
+      drainObserver = new DrainObserver(observation, lifecycle, annotator, result);
+    }
 
     // The fault of a link that left the inventory may go on under another id or on a wrong path.
     if (!isComplete

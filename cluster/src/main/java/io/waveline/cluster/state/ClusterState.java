@@ -1,5 +1,6 @@
 package io.waveline.cluster.state;
 
+import io.waveline.window.drain.DrainObservation;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Compression;
@@ -70,6 +71,7 @@ public final class ClusterState {
   private final WindowGaps gaps = new WindowGaps();
   private final SkippedWindows skippedWindows = new SkippedWindows();
   private final MaintenanceLog maintenance = new MaintenanceLog();
+  private final DrainLog drains = new DrainLog();
   private final CommandFragments fragments = new CommandFragments();
   private final List<SnapshotPart> parts = List.of(archive, skippedWindows, maintenance);
   private long firstWindowStartMs = NO_WINDOW;
@@ -284,6 +286,10 @@ public final class ClusterState {
     return maintenance;
   }
 
+  public DrainLog getDrains() {
+    return drains;
+  }
+
   /** See {@link MaintenanceLog#listActivePeriods}. */
   public List<Maintenance> listActiveMaintenance() {
     return maintenance.listActivePeriods(getNextWindowStartMs());
@@ -399,7 +405,11 @@ public final class ClusterState {
         senders.remove(expire.senderId());
         yield true;
       }
-      case Command.CommitWindow commit -> commitWindow(commit);
+      case Command.CommitWindow commit -> commitWindow(commit, List.of());
+      case Command.CommitWindowWithDrains observed -> commitWindow(observed.commit(), observed.observations());
+      case Command.RequestDrain drain -> drains.addRequest(drain.request());
+      case Command.ReleaseDrain release -> drains.releaseDrain(release);
+      case Command.SetDrainBudget change -> drains.setBudget(change);
       case Command.CommitGap gap -> commitGap(gap);
       case Command.SkipWindows skip ->
           firstWindowStartMs != NO_WINDOW
@@ -608,6 +618,7 @@ public final class ClusterState {
       routes.markRestored();
     }
     setRestoreMs(Math.max(restoreMs, restore.timeMs()));
+    drains.markRestored(restoreMs);
     assignment = null;
     attemptFenced = true;
     return true;
@@ -641,11 +652,12 @@ public final class ClusterState {
     }
     gaps.addGap(windows.getEndIndex() - 1, gap.startMs(), gap.endMs(), gap.publishedMs());
     extendMutes(gap.startMs(), gap.endMs());
+    drains.advanceWindow(List.of(), gap.endMs(), gap.publishedMs());
     totals = totals.addIdleWindows((gap.endMs() - gap.startMs()) / Windows.LENGTH_MS);
     return true;
   }
 
-  private boolean commitWindow(Command.CommitWindow commit) {
+  private boolean commitWindow(Command.CommitWindow commit, List<DrainObservation> observations) {
     long startMs = commit.line().startMs();
     if (!canCommit(commit.attempt(), startMs)) {
       return false;
@@ -673,6 +685,7 @@ public final class ClusterState {
             getAnalysisVersion(startMs) < MIN_VERSION_WITH_CONFIRMED_ALARMS
                 || line.findings().confirmedAlarms().contains(link));
     advisories.applyChanges(commit.line(), commit.advisoryChanges(), commit.publishedMs());
+    drains.advanceWindow(observations, line.endMs(), commit.publishedMs());
     return true;
   }
 

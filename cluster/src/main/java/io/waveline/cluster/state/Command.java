@@ -1,5 +1,7 @@
 package io.waveline.cluster.state;
 
+import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.drain.DrainRequest;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.routes.WriterStamp;
 import io.waveline.window.AnalysisSettings;
@@ -140,6 +142,21 @@ public sealed interface Command {
       ContentHash manifestHash,
       long publishedMs)
       implements Command {}
+
+  /** Applies {@code commit}, and advances the open drains by what its window shows of them. */
+  record CommitWindowWithDrains(CommitWindow commit, List<DrainObservation> observations) implements Command {}
+
+  /**
+   * Records a request for a drain, as pending or as refused. The command is refused if its id has
+   * another link, or if the log is full.
+   */
+  record RequestDrain(DrainRequest request) implements Command {}
+
+  /** Ends a drain if it is open. Refused if the id is unknown. */
+  record ReleaseDrain(String id, long timeMs) implements Command {}
+
+  /** Refused unless {@code revision} is {@link DrainLog#getBudgetRevision}, or it is a repeat. */
+  record SetDrainBudget(long revision, DrainBudget budget) implements Command {}
 
   /** Like {@link CommitWindow}, for all windows up to {@code endMs}, which are idle. */
   record CommitGap(long attempt, long startMs, long endMs, long publishedMs) implements Command {}

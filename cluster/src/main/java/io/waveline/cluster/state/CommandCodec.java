@@ -1,5 +1,7 @@
 package io.waveline.cluster.state;
 
+import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.drain.DrainRequest;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
@@ -50,6 +52,11 @@ final class CommandCodec {
 
   private static final int START_MAINTENANCE = 55;
   private static final int END_MAINTENANCE = 56;
+
+  private static final int COMMIT_WINDOW_WITH_DRAINS = 90;
+  private static final int REQUEST_DRAIN = 91;
+  private static final int RELEASE_DRAIN = 92;
+  private static final int SET_DRAIN_BUDGET = 93;
 
   private CommandCodec() {}
 
@@ -163,6 +170,11 @@ final class CommandCodec {
           writeJson(start.period(), writer.writeByte(START_MAINTENANCE));
       case Command.EndMaintenance end ->
           writer.writeByte(END_MAINTENANCE).writeString(end.id()).writeLong(end.endMs());
+      case Command.CommitWindowWithDrains observed ->
+          writer.writeByte(COMMIT_WINDOW_WITH_DRAINS).writeBytes(encode(observed.commit())).writeList(observed.observations(), CommandCodec::writeJson);
+      case Command.RequestDrain drain -> writeJson(drain.request(), writer.writeByte(REQUEST_DRAIN));
+      case Command.ReleaseDrain release -> writer.writeByte(RELEASE_DRAIN).writeString(release.id()).writeLong(release.timeMs());
+      case Command.SetDrainBudget change -> writeJson(change.budget(), writer.writeByte(SET_DRAIN_BUDGET).writeVarLong(change.revision()));
       case Command.SetDeliveryCursor cursor ->
           writer
               .writeByte(SET_DELIVERY_CURSOR)
@@ -256,6 +268,11 @@ final class CommandCodec {
               reader.getRemaining() == 0 ? 0 : reader.readLong());
       case START_MAINTENANCE -> new Command.StartMaintenance(readJson(reader, Maintenance.class));
       case END_MAINTENANCE -> new Command.EndMaintenance(reader.readString(), reader.readLong());
+      case COMMIT_WINDOW_WITH_DRAINS ->
+          new Command.CommitWindowWithDrains((Command.CommitWindow) decode(reader.readBytes()), reader.readList(input -> readJson(input, DrainObservation.class)));
+      case REQUEST_DRAIN -> new Command.RequestDrain(readJson(reader, DrainRequest.class));
+      case RELEASE_DRAIN -> new Command.ReleaseDrain(reader.readString(), reader.readLong());
+      case SET_DRAIN_BUDGET -> new Command.SetDrainBudget(reader.readVarLong(), readJson(reader, DrainBudget.class));
       case SET_DELIVERY_CURSOR ->
           new Command.SetDeliveryCursor(reader.readString(), reader.readVarLong());
       case SEAL_WINDOW_PAGE ->

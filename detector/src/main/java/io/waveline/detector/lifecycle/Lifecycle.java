@@ -233,6 +233,11 @@ public final class Lifecycle {
     return advisedLinks;
   }
 
+  /** Returns the evidence of each candidate. */
+  public List<WindowEvidence> listEvidence() {
+    return List.copyOf(evidenceByLink.values());
+  }
+
   public List<AlarmChange> getAlarmChanges() {
     return List.copyOf(alarmChanges);
   }

@@ -1,5 +1,7 @@
 package io.waveline.detector.step;
 
+import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.drain.DrainQuery;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
@@ -162,6 +164,11 @@ public final class Localizer {
 
   public WindowResult getResult() {
     return Objects.requireNonNull(result, "the step has rounds left");
+  }
+
+  /** Requires {@link #isDone}. The result does not depend on whether this is called. */
+  public List<DrainObservation> observeDrains(List<DrainQuery> queries) {
+    return detector.observeDrains(queries);
   }
 
   private WindowResult createResult(WindowCoverage coverage, Detection detection) {

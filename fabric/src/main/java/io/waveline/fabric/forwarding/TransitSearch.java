@@ -35,6 +35,22 @@ public final class TransitSearch {
     return isReachedByHosts(routing.getTopology().getTargetDevice(directedLink), directedLink);
   }
 
+  /**
+   * Returns whether known routes keep all traffic off {@code link}. A drain often withdraws one
+   * end's routes only, and the other end keeps a route that no traffic reaches.
+   */
+  public boolean isDrained(int link) {
+    Topology topology = routing.getTopology();
+    if ((routing.isRouted(2 * link) && routing.isRouted(2 * link + 1))
+        || routing.hasUnknownRoute(topology.getSourceDevice(2 * link))
+        || routing.hasUnknownRoute(topology.getTargetDevice(2 * link))) {
+      return false;
+    }
+    return routing.isRoutedEitherWay(link)
+        ? !isLinkOnAnyPath(2 * link + (routing.isRouted(2 * link) ? 0 : 1))
+        : !routing.hasAnyRoute(link);
+  }
+
   /** The traffic must enter {@code device} by {@code lastLink}, unless that is none. */
   private boolean isReachedByHosts(int device, int lastLink) {
     Topology topology = routing.getTopology();

@@ -1,5 +1,9 @@
 package io.waveline.cluster.pipeline.localizer;
 
+import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.drain.DrainQuery;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.StepFailures;
@@ -32,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * the one before has ended, while that one is still being stored and committed.
  */
 final class StepRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(StepRunner.class);
+
   private static final long RETRY_DELAY_MS = 500;
 
   /** Fewer participants' counts arrive in less time than encoding them twice takes. */
@@ -324,13 +330,27 @@ final class StepRunner {
     }
 
     window.logProgress("summary", summaries.stream().mapToLong(summary -> summary.length).sum());
+    List<DrainQuery> drains = services.state().getDrains().listQueries();
     offload(
         window.getStartMs(),
         () -> {
           step.accept(summaries);
-          return step;
+          return observeDrains(step, drains);
         },
-        _ -> runRound(window, step));
+        observations -> {
+          window.setDrainObservations(observations);
+          runRound(window, step);
+        });
+  }
+
+  /** A failure must not count as one of the step, or a drain could change the window's verdict. */
+  private static List<DrainObservation> observeDrains(Localizer step, List<DrainQuery> drains) {
+    try {
+      return step.isDone() ? step.observeDrains(drains) : List.of();
+    } catch (RuntimeException failure) {
+      LOG.error("cannot observe the {} open drains", drains.size(), failure);
+      return List.of();
+    }
   }
 
   private void finishStep(WindowCommit window, WindowResult result) {

@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline.localizer;
 
+import io.waveline.window.drain.DrainObservation;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.FrozenMessages;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
@@ -69,6 +70,7 @@ final class WindowCommit {
   private @Nullable InputCheckpoint inputCheckpoint;
   private @Nullable Output output;
   private @Nullable EncodedBlob manifest;
+  private List<DrainObservation> drainObservations = List.of();
 
   private final Upload checkpointUpload = new Upload();
   private final Upload verdictAndManifestUpload = new Upload();
@@ -146,6 +148,11 @@ final class WindowCommit {
     checkpoint.setListener(this::advance);
   }
 
+  /** Precedes {@link #setOutput}. */
+  void setDrainObservations(List<DrainObservation> observations) {
+    drainObservations = observations;
+  }
+
   void setOutput(Output stepOutput) {
     logProgress("checkpoint", stepOutput.checkpoint().parts().getFirst().length);
     logProgress("verdict", stepOutput.encodedVerdict().content().length);
@@ -201,7 +208,7 @@ final class WindowCommit {
   private void proposeCommit(Output stepOutput, EncodedBlob encodedManifest, Lease blobLease) {
     proposing = true;
     logProgress("proposal", encodedManifest.content().length);
-    Command command =
+    Command.CommitWindow commit =
         new Command.CommitWindow(
             attempt,
             stepOutput.verdict().window(),
@@ -214,7 +221,7 @@ final class WindowCommit {
     services
         .stateLog()
         .propose(
-            command,
+            drainObservations.isEmpty() ? commit : new Command.CommitWindowWithDrains(commit, drainObservations),
             blobLease,
             result -> {
               if (result == CommandResult.UNKNOWN) {

@@ -1,0 +1,33 @@
+package io.waveline.cluster.state;
+
+import io.waveline.common.InvalidInputException;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The most grants in any 60 minutes for the links of one region.
+ *
+ * @param grantsPerHour applies to each region that {@code regions} lacks
+ */
+public record DrainBudget(int grantsPerHour, Map<String, Integer> regions) {
+  private static final int MAX_GRANTS_PER_HOUR = 1_000;
+
+  public static final DrainBudget DEFAULT = new DrainBudget(4, Map.of());
+
+  public DrainBudget {
+    requireValidLimit("grants_per_hour", grantsPerHour);
+    regions.forEach((region, limit) -> requireValidLimit("regions." + region, limit));
+    regions = new TreeMap<>(regions);
+  }
+
+  public int getLimit(String region) {
+    return regions.getOrDefault(region, grantsPerHour);
+  }
+
+  private static void requireValidLimit(String name, Integer limit) {
+    if (limit == null || limit < 0 || limit > MAX_GRANTS_PER_HOUR) {
+      throw new InvalidInputException(
+          "%s must be between 0 and %d, got %s".formatted(name, MAX_GRANTS_PER_HOUR, limit));
+    }
+  }
+}

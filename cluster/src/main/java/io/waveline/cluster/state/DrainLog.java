@@ -1,0 +1,274 @@
+package io.waveline.cluster.state;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.window.drain.Drain;
+import io.waveline.window.drain.Drain.State;
+import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.drain.DrainProgress;
+import io.waveline.window.drain.DrainQuery;
+import io.waveline.window.drain.DrainRequest;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The drains and their budget. A request is only recorded. The commit of a later window grants it,
+ * if the localizer found it safe together with all drains before it in this log, and if the budget
+ * allows it then. Grants are therefore serial, whichever nodes took the requests.
+ */
+public final class DrainLog implements SnapshotPart {
+  public static final long DECISION_TIMEOUT_MS = 45_000;
+  public static final int MAX_DRAIN_COUNT = 5_000;
+
+  private static final int MAX_OPEN_COUNT = 1_000;
+
+  /** Bounds the localizer's work on one window. */
+  private static final int MAX_PENDING_COUNT = 32;
+
+  private static final long BUDGET_PERIOD_MS = 3_600_000;
+
+  /** In the order of their requests. */
+  private final Map<String, DrainProgress> drainById = new LinkedHashMap<>();
+
+  private DrainBudget budget = DrainBudget.DEFAULT;
+  private long budgetRevision;
+  private long lastOffset;
+
+  /** Nothing is granted before this time, because a restore may have lost grants. */
+  private long suspendedUntilMs;
+
+  /**
+   * The end of the window of each grant of the last hour, by drain id. A grant leaves the budget
+   * once an hour has passed both in window time and on the localizer's clock, so neither a clock
+   * jump nor a backlog renews the budget early.
+   */
+  private final Map<String, Long> grantWindowMsById = new LinkedHashMap<>();
+
+  DrainLog() {}
+
+  /** Returns the drains whose latest change is after {@code offset}, in the order of those. */
+  public List<Drain> listDrains(long offset) {
+    return offset >= lastOffset
+        ? List.of()
+        : drainById.values().stream()
+            .map(DrainProgress::toDrain)
+            .filter(drain -> drain.offset() > offset)
+            .sorted(Comparator.comparingLong(Drain::offset))
+            .toList();
+  }
+
+  public Optional<Drain> findDrain(String id) {
+    return Optional.ofNullable(drainById.get(id)).map(DrainProgress::toDrain);
+  }
+
+  /** Returns the open drains in the order of their requests. */
+  public List<DrainQuery> listQueries() {
+    return filterDrains(State::isOpen).map(DrainProgress::toQuery).toList();
+  }
+
+  public DrainBudget getBudget() {
+    return budget;
+  }
+
+  public long getBudgetRevision() {
+    return budgetRevision;
+  }
+
+  public long getSuspendedUntilMs() {
+    return suspendedUntilMs;
+  }
+
+  /** Returns the grants that count toward the budget of {@code region}. */
+  public int countRecentGrants(String region) {
+    return (int)
+        grantWindowMsById.keySet().stream()
+            .map(drainById::get)
+            .filter(drain -> drain.getRequest().target().regions().contains(region))
+            .count();
+  }
+
+  boolean addRequest(DrainRequest request) {
+    DrainProgress existing = drainById.get(request.id());
+    if (existing != null) {
+      return existing.getRequest().target().link().equals(request.target().link());
+    }
+    if (drainById.size() >= MAX_DRAIN_COUNT && !evictDrain()) {
+      return false;
+    }
+    Optional<String> refusal = findConflict(request).or(() -> findBudgetRefusal(request, request.timeMs()));
+    DrainProgress drain = new DrainProgress(request);
+    refusal.ifPresent(reason -> drain.changeState(State.REFUSED, reason));
+    drainById.put(request.id(), drain);
+    drain.markChanged(++lastOffset, request.timeMs());
+    return true;
+  }
+
+  boolean releaseDrain(Command.ReleaseDrain release) {
+    DrainProgress drain = drainById.get(release.id());
+    if (drain != null && drain.getState().isOpen()) {
+      endDrain(drain, State.RELEASED, "An operator released it.", release.timeMs());
+    }
+    return drain != null;
+  }
+
+  boolean setBudget(Command.SetDrainBudget change) {
+    if (change.revision() != budgetRevision) {
+      return change.revision() + 1 == budgetRevision && change.budget().equals(budget);
+    }
+    budget = change.budget();
+    budgetRevision++;
+    suspendedUntilMs = 0;
+    return true;
+  }
+
+  void markRestored(long restoreMs) {
+    suspendedUntilMs = restoreMs + BUDGET_PERIOD_MS;
+    lastOffset = Math.max(lastOffset, restoreMs);
+  }
+
+  /** Applies the commit of the window that ends at {@code endMs}. */
+  void advanceWindow(List<DrainObservation> observations, long endMs, long publishedMs) {
+    grantWindowMsById
+        .entrySet()
+        .removeIf(
+            grant ->
+                grant.getValue() <= endMs - BUDGET_PERIOD_MS
+                    && Stream.ofNullable(drainById.get(grant.getKey()))
+                        .noneMatch(drain -> drain.isGrantedAfter(publishedMs - BUDGET_PERIOD_MS)));
+    filterDrains(State.PENDING::equals)
+        .filter(drain -> publishedMs > drain.getRequest().timeMs() + DECISION_TIMEOUT_MS)
+        .forEach(
+            drain ->
+                endDrain(
+                    drain,
+                    State.REFUSED,
+                    "No complete window decided it within %d s; 'waveline doctor' says why."
+                        .formatted(DECISION_TIMEOUT_MS / 1000),
+                    publishedMs));
+
+    // The localizer may have read its queries before the previous window granted one of them.
+    boolean countsAllGrants = true;
+    for (DrainObservation observation : observations) {
+      DrainProgress drain = drainById.get(observation.id());
+      DrainObservation.Safety safety = observation.safety();
+      if (drain == null || !drain.getState().isOpen()) {
+        continue;
+      }
+      if (drain.getState() != State.PENDING) {
+        countsAllGrants &= safety == null || safety.isSafe();
+        if (drain.advanceWindow(observation, Math.min(endMs, publishedMs))) {
+          drain.markChanged(++lastOffset, publishedMs);
+        }
+      } else if (safety != null && !safety.isSafe()) {
+        endDrain(drain, State.REFUSED, safety.reason(), publishedMs);
+      } else if (safety != null && !drain.measureWindow(observation) && countsAllGrants) {
+        grantWithinBudget(drain, safety.reason(), endMs, publishedMs);
+      }
+    }
+  }
+
+  private void grantWithinBudget(DrainProgress drain, String reason, long endMs, long publishedMs) {
+    Optional<String> refusal = findBudgetRefusal(drain.getRequest(), publishedMs);
+    if (refusal.isPresent()) {
+      endDrain(drain, State.REFUSED, refusal.get(), publishedMs);
+    } else {
+      drain.grantDrain(reason, publishedMs);
+      drain.markChanged(++lastOffset, publishedMs);
+      grantWindowMsById.put(drain.getRequest().id(), endMs);
+    }
+  }
+
+  private Optional<String> findBudgetRefusal(DrainRequest request, long timeMs) {
+    if (timeMs < suspendedUntilMs) {
+      return Optional.of(
+          "A restore may have lost grants, so none is given until %s or until the budget is set."
+              .formatted(Instant.ofEpochMilli(suspendedUntilMs)));
+    }
+    return request.target().regions().stream()
+        .filter(region -> countRecentGrants(region) >= budget.getLimit(region))
+        .findFirst()
+        .map(region -> "Region '%s' has used its budget of %d an hour.".formatted(region, budget.getLimit(region)));
+  }
+
+  private Optional<String> findConflict(DrainRequest request) {
+    if (filterDrains(State.PENDING::equals).count() >= MAX_PENDING_COUNT) {
+      return Optional.of(MAX_PENDING_COUNT + " other requests are pending, which is the limit.");
+    }
+    if (filterDrains(State::isOpen).count() >= MAX_OPEN_COUNT) {
+      return Optional.of(MAX_OPEN_COUNT + " other drains are open, which is the limit.");
+    }
+    return filterDrains(State::isOpen)
+        .map(DrainProgress::getRequest)
+        .filter(other -> other.target().link().equals(request.target().link()))
+        .findFirst()
+        .map(other -> "Drain " + other.id() + " of this link is open.");
+  }
+
+  /** Removes the oldest refused drain, or else the oldest ended one outside the budget's hour. */
+  private boolean evictDrain() {
+    Optional<String> id =
+        Stream.concat(filterDrains(State.REFUSED::equals), filterDrains(state -> !state.isOpen()))
+            .map(drain -> drain.getRequest().id())
+            .filter(candidate -> !grantWindowMsById.containsKey(candidate))
+            .findFirst();
+    id.ifPresent(drainById::remove);
+    return id.isPresent();
+  }
+
+  private void endDrain(DrainProgress drain, State state, String detail, long timeMs) {
+    drain.changeState(state, detail);
+    drain.markChanged(++lastOffset, timeMs);
+  }
+
+  private Stream<DrainProgress> filterDrains(Predicate<State> predicate) {
+    return drainById.values().stream().filter(drain -> predicate.test(drain.getState()));
+  }
+
+  @Override
+  public String getPartName() {
+    return "drains";
+  }
+
+  @Override
+  public void writeTo(BinaryWriter writer) {
+    writer.writeList(drainById.values(), CommandCodec::writeJson);
+    CommandCodec.writeJson(budget, writer);
+    writer
+        .writeVarLong(budgetRevision)
+        .writeVarLong(lastOffset)
+        .writeLong(suspendedUntilMs)
+        .writeList(
+            grantWindowMsById.entrySet(),
+            (grant, output) -> output.writeString(grant.getKey()).writeLong(grant.getValue()));
+  }
+
+  @Override
+  public void clear() {
+    drainById.clear();
+    grantWindowMsById.clear();
+    budget = DrainBudget.DEFAULT;
+    budgetRevision = 0;
+    lastOffset = 0;
+    suspendedUntilMs = 0;
+  }
+
+  @Override
+  public void restoreFrom(BinaryReader reader) {
+    reader
+        .readList(input -> CommandCodec.readJson(input, DrainProgress.class))
+        .forEach(drain -> drainById.put(drain.getRequest().id(), drain));
+    budget = CommandCodec.readJson(reader, DrainBudget.class);
+    budgetRevision = reader.readVarLong();
+    lastOffset = reader.readVarLong();
+    suspendedUntilMs = reader.readLong();
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      grantWindowMsById.put(reader.readString(), reader.readLong());
+    }
+  }
+}

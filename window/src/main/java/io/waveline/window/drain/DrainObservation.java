@@ -1,0 +1,32 @@
+package io.waveline.window.drain;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one complete window shows of an open drain.
+ *
+ * @param isNamed whether an alarm or an advisory names the link
+ * @param isFaultConfirmed whether the window raises or confirms an alarm of the link
+ * @param ignoredLinks the replacement links that were impaired at the request, and are not counted
+ * @param safety present if the query was pending. It counts every granted drain, and every earlier
+ *     pending one that this window found safe
+ */
+public record DrainObservation(
+    String id,
+    Service service,
+    boolean isNamed,
+    boolean isFaultConfirmed,
+    DrainTraffic traffic,
+    List<String> ignoredLinks,
+    @Nullable Safety safety) {
+  /** Whether the link carries traffic. */
+  public enum Service {
+    IN_SERVICE,
+    OUT_OF_SERVICE,
+    UNKNOWN,
+    NOT_IN_INVENTORY
+  }
+
+  public record Safety(boolean isSafe, String reason) {}
+}

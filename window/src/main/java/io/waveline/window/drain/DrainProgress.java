@@ -1,0 +1,170 @@
+package io.waveline.window.drain;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.waveline.window.drain.Drain.State;
+import io.waveline.window.drain.DrainObservation.Service;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine of one drain. Snapshots of the control log store its fields as JSON. */
+@JsonAutoDetect(
+    fieldVisibility = Visibility.ANY,
+    getterVisibility = Visibility.NONE,
+    isGetterVisibility = Visibility.NONE,
+    setterVisibility = Visibility.NONE)
+public final class DrainProgress {
+  public static final long GRANT_VALIDITY_MS = 600_000;
+
+  /** A grant is counted for this long after it expires, since routes show a drain with a delay. */
+  private static final long EXPIRY_MARGIN_MS = 120_000;
+
+  /** The consecutive windows that show a drain or a return. Flows converge during them. */
+  private static final int TRANSITION_WINDOW_COUNT = 3;
+
+  /** The most windows for which a grant waits in order to measure the link's slow flows. */
+  private static final int MAX_PENDING_WINDOW_COUNT = 4;
+
+  private final DrainRequest request;
+  private long offset;
+  private State state = State.PENDING;
+  private String detail = "The next complete window decides.";
+  private long updatedMs;
+  private @Nullable Long grantedMs;
+  private Drain.@Nullable Outcome outcome;
+  private @Nullable List<String> ignoredLinks;
+  private boolean wasNamed;
+  private DrainTraffic before = DrainTraffic.ZERO;
+
+  /** The traffic since the link was drained, or since it returned. */
+  private DrainTraffic after = DrainTraffic.ZERO;
+
+  private int transitionWindowCount;
+
+  @JsonCreator
+  public DrainProgress(@JsonProperty("request") DrainRequest request) {
+    this.request = request;
+    updatedMs = request.timeMs();
+  }
+
+  public DrainRequest getRequest() {
+    return request;
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  public boolean isGrantedAfter(long timeMs) {
+    return grantedMs != null && grantedMs > timeMs;
+  }
+
+  public void markChanged(long newOffset, long timeMs) {
+    offset = newOffset;
+    updatedMs = timeMs;
+  }
+
+  public void changeState(State newState, String newDetail) {
+    state = newState;
+    detail = newDetail;
+    transitionWindowCount = 0;
+    after = DrainTraffic.ZERO;
+    before = newState.isOpen() ? before : DrainTraffic.ZERO;
+  }
+
+  public void grantDrain(String reason, long timeMs) {
+    changeState(State.GRANTED, reason);
+    grantedMs = timeMs;
+  }
+
+  /** Adds a window of a pending drain, and returns whether its grant should wait for another. */
+  public boolean measureWindow(DrainObservation observation) {
+    ignoredLinks = Objects.requireNonNullElse(ignoredLinks, observation.ignoredLinks());
+    addEarlierTraffic(observation);
+    return wasNamed
+        && observation.traffic().link().recordCount() > 0
+        && before.windowCount() < MAX_PENDING_WINDOW_COUNT
+        && !createVerifier().hasPreciseExcess();
+  }
+
+  /**
+   * Adds a window after the grant, and returns whether the state or the outcome has changed.
+   *
+   * @param observedMs the time up to which {@code observation} is valid
+   */
+  public boolean advanceWindow(DrainObservation observation, long observedMs) {
+    State previousState = state;
+    boolean hadOutcome = outcome != null;
+    Service service = observation.service();
+    Service nextService = state == State.DRAINED ? Service.IN_SERVICE : Service.OUT_OF_SERVICE;
+    transitionWindowCount = service == nextService ? transitionWindowCount + 1 : 0;
+    boolean isExpired = !isGrantedAfter(observedMs - GRANT_VALIDITY_MS - EXPIRY_MARGIN_MS);
+    if (service == Service.NOT_IN_INVENTORY) {
+      if (isExpired) {
+        changeState(State.RELEASED, "The link is no longer in the inventory.");
+      }
+    } else if (transitionWindowCount >= TRANSITION_WINDOW_COUNT) {
+      if (state == State.DRAINED) {
+        changeState(State.RETURNED, "The link carries traffic again, and is being verified.");
+      } else {
+        changeState(State.DRAINED, "The link is out of service.");
+      }
+    } else if (state == State.GRANTED && service == Service.IN_SERVICE && isExpired) {
+      changeState(State.EXPIRED, "The link was not drained before the grant expired.");
+    } else if (transitionWindowCount == 0) {
+      addTraffic(observation);
+    }
+    return state != previousState || hadOutcome != (outcome != null);
+  }
+
+  private void addTraffic(DrainObservation observation) {
+    if (state == State.GRANTED) {
+      // The windows of a link whose service is unknown may follow the drain.
+      if (observation.service() == Service.IN_SERVICE) {
+        addEarlierTraffic(observation);
+      }
+    } else if (state == State.RETURNED && observation.isFaultConfirmed()) {
+      changeState(State.STILL_FAULTY, "The link is still faulty. It has an alarm with new evidence.");
+    } else if (state == State.RETURNED) {
+      after = after.addTraffic(observation.traffic());
+      createVerifier()
+          .assessReturn(after, observation.isNamed())
+          .ifPresent(conclusion -> changeState(conclusion.state(), conclusion.detail()));
+    } else if (outcome == null) {
+      after = after.addTraffic(observation.traffic());
+      outcome = createVerifier().assessDrain(after).orElse(null);
+    }
+  }
+
+  private void addEarlierTraffic(DrainObservation observation) {
+    wasNamed |= observation.isNamed();
+    before = before.addTraffic(observation.traffic());
+  }
+
+  private DrainVerifier createVerifier() {
+    return new DrainVerifier(before, wasNamed);
+  }
+
+  public DrainQuery toQuery() {
+    return new DrainQuery(request.id(), request.target(), state == State.PENDING, ignoredLinks);
+  }
+
+  public Drain toDrain() {
+    return new Drain(
+        request.id(),
+        request.target().link(),
+        request.target().regions(),
+        request.reason(),
+        offset,
+        state,
+        detail,
+        outcome,
+        request.timeMs(),
+        grantedMs,
+        grantedMs == null ? null : grantedMs + GRANT_VALIDITY_MS,
+        updatedMs);
+  }
+}

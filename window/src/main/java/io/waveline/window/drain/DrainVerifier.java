@@ -1,0 +1,192 @@
+package io.waveline.window.drain;
+
+import io.waveline.window.drain.Drain.Outcome;
+import io.waveline.window.drain.Drain.Result;
+import io.waveline.window.drain.Drain.State;
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Compares the rate of slow flows after a drain, or after the link's return, with the link's excess
+ * rate before the drain. Each test is sequential: it ends once a confidence interval lies on one
+ * side of its limit, or without a conclusion after {@link #MAX_WINDOW_COUNT} windows.
+ */
+final class DrainVerifier {
+  /** Half the width of a confidence interval, in standard errors. */
+  private static final double ERROR_COUNT = 3;
+
+  /** The persistent relative error of a healthy rate, which more windows do not reduce. */
+  private static final double RATE_DRIFT = 0.05;
+
+  /** The shares of the excess rate that may remain. */
+  private static final double MAX_RECOVERED_SHARE = 0.25;
+
+  private static final double MAX_IMPROVED_SHARE = 0.5;
+
+  /** A link is slow if it has this multiple of the rate of healthy links. */
+  private static final double SLOW_FACTOR = 2;
+
+  /** A link is not slow if the records rule out an excess rate of this size. */
+  private static final double MAX_HEALTHY_EXCESS = 0.05;
+
+  private static final int MIN_DRAINED_WINDOW_COUNT = 6;
+
+  /** An alarm also outlasts healthy periods of a flapping link up to this length. */
+  private static final int MIN_RETURNED_WINDOW_COUNT = 18;
+
+  private static final int MAX_WINDOW_COUNT = 60;
+
+  /** The band that is reported if none has an excess. Milder outliers are common on any link. */
+  private static final int DEFAULT_BAND = 1;
+
+  record Conclusion(State state, String detail) {}
+
+  private final DrainTraffic before;
+  private final boolean isNamed;
+  private final boolean wasSlow;
+  private final int band;
+
+  /** {@code isNamed} is whether an alarm or an advisory named the link before the drain. */
+  DrainVerifier(DrainTraffic before, boolean isNamed) {
+    this.before = before;
+    this.isNamed = isNamed;
+    Optional<Integer> clearestBand =
+        IntStream.range(0, before.link().tails().size())
+            .filter(index -> computeExcess(index) > ERROR_COUNT * computeError(before.link(), index))
+            .boxed()
+            .max(Comparator.comparingDouble(this::computeSignalToNoise));
+    wasSlow = clearestBand.isPresent();
+    band = clearestBand.orElse(DEFAULT_BAND);
+  }
+
+  /** Returns whether further windows before the drain would hardly improve the tests. */
+  boolean hasPreciseExcess() {
+    return wasSlow && computeSignalToNoise(band) >= ERROR_COUNT / MAX_IMPROVED_SHARE;
+  }
+
+  Optional<Outcome> assessDrain(DrainTraffic drained) {
+    if (drained.windowCount() < MIN_DRAINED_WINDOW_COUNT) {
+      return Optional.empty();
+    }
+    FlowCounts after = drained.sumCounts();
+    if (!wasSlow) {
+      return Optional.of(
+          !isNamed && isHealthy(before.link(), before.link().getExpectedRate(band), MAX_HEALTHY_EXCESS)
+              ? createOutcome(
+                  Result.NOT_HELPED, "The drain did not help, because the link's flows were not slow. Undo it.", after)
+              : createOutcome(
+                  Result.INCONCLUSIVE, "The link had too few slow flows before the drain to show a recovery.", after));
+    }
+    double highShare = boundRemainingShare(after, ERROR_COUNT);
+    double lowShare = boundRemainingShare(after, -ERROR_COUNT);
+    boolean isLast = drained.windowCount() >= MAX_WINDOW_COUNT;
+    if (highShare < MAX_RECOVERED_SHARE) {
+      return Optional.of(createOutcome(Result.RECOVERED, "The traffic recovered.", after));
+    }
+    if (lowShare > MAX_IMPROVED_SHARE) {
+      return Optional.of(
+          createOutcome(Result.NOT_HELPED, "The drain did not help, because the traffic is still slow. Undo it.", after));
+    }
+    if ((lowShare > MAX_RECOVERED_SHARE && highShare < MAX_IMPROVED_SHARE) || (isLast && highShare < 1)) {
+      return Optional.of(
+          createOutcome(Result.IMPROVED, "The traffic improved, but the records show no full recovery.", after));
+    }
+    return isLast
+        ? Optional.of(
+            createOutcome(
+                Result.INCONCLUSIVE, "The records are too few to tell whether the traffic recovered.", after))
+        : Optional.empty();
+  }
+
+  /** {@code isStillNamed} is whether an alarm or an advisory names the link now. */
+  Optional<Conclusion> assessReturn(DrainTraffic returned, boolean isStillNamed) {
+    FlowCounts link = returned.link();
+    double healthyRate = Math.max(before.link().getExpectedRate(band), returned.replacements().getSlowRate(band));
+    double maxExcess = wasSlow ? MAX_RECOVERED_SHARE * computeExcess(band) : MAX_HEALTHY_EXCESS;
+    String figures =
+        " Since its return, %s were slow, against %s on healthy links."
+            .formatted(formatRate(link), formatPercent(healthyRate));
+    double lowRate = link.getSlowRate(band) - ERROR_COUNT * computeError(link, band);
+    if (lowRate > Math.max(SLOW_FACTOR * healthyRate, healthyRate + maxExcess)) {
+      return Optional.of(new Conclusion(State.STILL_FAULTY, "The link is still faulty." + figures));
+    }
+    // Flows cannot show the repair of a fault that only counters have shown.
+    if ((wasSlow || !isNamed)
+        && !isStillNamed
+        && returned.windowCount() >= MIN_RETURNED_WINDOW_COUNT
+        && isHealthy(link, healthyRate, maxExcess)) {
+      return Optional.of(new Conclusion(State.VERIFIED, "The link is healthy." + figures));
+    }
+    return returned.windowCount() >= MAX_WINDOW_COUNT
+        ? Optional.of(new Conclusion(State.UNVERIFIED, "The records show neither a repair nor a fault." + figures))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns a bound on the share of the excess rate that the moved flows still have. The records do
+   * not tell which flows have moved. Those have at least the rate of all flows on the replacement
+   * links, and any increase of that rate is attributed to them.
+   */
+  private double boundRemainingShare(FlowCounts after, double errorCount) {
+    double dilution = computeDilution();
+    double earlierRate = before.replacements().getSlowRate(band);
+    double afterError = computeError(after, band);
+    double movedRate =
+        Math.max(
+            after.getSlowRate(band) + errorCount * afterError,
+            earlierRate
+                + dilution * (after.getSlowRate(band) - earlierRate)
+                + errorCount
+                    * StrictMath.hypot(
+                        dilution * afterError, (dilution - 1) * before.replacements().getRateError(band)));
+    // A high bound divides by a low estimate of the excess, and a low bound by a high one.
+    double excess = computeExcess(band) - Math.signum(errorCount) * before.link().getRateError(band);
+    return (movedRate - before.link().getExpectedRate(band)) / excess;
+  }
+
+  private boolean isHealthy(FlowCounts counts, double healthyRate, double maxExcess) {
+    return counts.getSlowRate(band) + ERROR_COUNT * counts.getRateError(band) < healthyRate + maxExcess;
+  }
+
+  /** Returns the flows of the link and its replacements over those of the link. */
+  private double computeDilution() {
+    return 1 + before.replacements().recordCount() / Math.max(1, before.link().recordCount());
+  }
+
+  private double computeExcess(int index) {
+    return before.link().getSlowRate(index) - before.link().getExpectedRate(index);
+  }
+
+  private double computeError(FlowCounts counts, int index) {
+    return StrictMath.hypot(counts.getRateError(index), RATE_DRIFT * before.link().getExpectedRate(index));
+  }
+
+  /** The noise is that of the link, and that which healthy replacement links would add. */
+  private double computeSignalToNoise(int index) {
+    double rate = before.link().getExpectedRate(index);
+    double healthyError =
+        StrictMath.hypot(Math.sqrt(rate / Math.max(1, before.sumCounts().recordCount())), RATE_DRIFT * rate);
+    return computeExcess(index) / StrictMath.hypot(before.link().getRateError(index), computeDilution() * healthyError);
+  }
+
+  private Outcome createOutcome(Result result, String conclusion, FlowCounts after) {
+    return new Outcome(
+        result,
+        result == Result.NOT_HELPED,
+        "%s Before, %s on the link were slow. Since, %s on the links that replace it were. %s is normal."
+            .formatted(
+                conclusion, formatRate(before.link()), formatRate(after), formatPercent(before.link().getExpectedRate(band))),
+        before.link().toEvidence(band),
+        after.toEvidence(band));
+  }
+
+  private String formatRate(FlowCounts counts) {
+    return String.format(Locale.ROOT, "%s of %,.0f records", formatPercent(counts.getSlowRate(band)), counts.recordCount());
+  }
+
+  private static String formatPercent(double ratio) {
+    return String.format(Locale.ROOT, "%.1f%%", 100 * ratio);
+  }
+}
