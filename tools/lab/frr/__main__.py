@@ -16,6 +16,7 @@ from lab.frr import cables, daemons
 from lab.frr.check import Check
 from lab.frr.daemons import FabricError
 from lab.frr.deployment import HTTP_PORT, WAVELINE, Deployment, report_progress
+from lab.frr.drain_check import DrainCheck, DrainDeployment
 from lab.frr.proxy import forward_connections
 from lab.frr.topology import LeafSpineFabric
 
@@ -30,6 +31,7 @@ PACKAGE_BY_PROGRAM = {
     "lldpd": "lldpd",
     "uacctd": "pmacct",
     "tcpdump": "tcpdump",
+    "curl": "curl",
 }
 
 
@@ -43,6 +45,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("check", help="inject four faults, check the results and exit")
+    commands.add_parser("check-drains", help="check the example automation for drains and exit")
     up_parser = commands.add_parser("up", help="run until interrupted")
     up_parser.add_argument("--port", type=int, default=HTTP_PORT, help="of the API, on 127.0.0.1")
     commands.add_parser("links", help="list the ids of the links")
@@ -123,6 +126,8 @@ def run_inside(options: argparse.Namespace) -> None:
     match options.command:
         case "check":
             Check(Deployment(options.directory, captures_export=True)).run_steps()
+        case "check-drains":
+            DrainCheck(DrainDeployment(options.directory, captures_export=True)).run_steps()
         case "up":
             listener = socket.socket(fileno=int(os.environ[INSIDE_VARIABLE]))
             Deployment(options.directory, captures_export=False)
@@ -145,7 +150,7 @@ def main() -> None:
         print("\n".join(LeafSpineFabric().link_by_id))
     elif os.geteuid() != 0:
         raise FabricError("network namespaces need root")
-    elif options.command in ("up", "check"):
+    elif options.command in ("up", "check", "check-drains"):
         is_inside = INSIDE_VARIABLE in os.environ and os.getpid() == 1
         (run_inside if is_inside else create_namespaces)(options)
     elif INSIDE_VARIABLE in os.environ:

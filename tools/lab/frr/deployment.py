@@ -57,7 +57,7 @@ class Deployment:
         self.fabric = LeafSpineFabric()
         self._start_switches()
         self._import_inventory()
-        self.run_waveline("cluster start --nodes 3 --dataset dataset --directory cluster")
+        self.start_cluster()
         self._connect_cluster()
         self.capture = self._start_capture() if captures_export else None
         self._start_traffic()
@@ -69,6 +69,9 @@ class Deployment:
         if result.returncode != 0:
             raise FabricError(f"waveline {arguments} failed: {result.stderr.strip()}")
         return result.stdout
+
+    def start_cluster(self) -> None:
+        self.run_waveline("cluster start --nodes 3 --dataset dataset --directory cluster")
 
     def has_converged(self) -> bool:
         """Returns whether every switch uses all its cables toward every remote host."""

@@ -44,6 +44,7 @@ public final class Waveline {
           TraceCommand.class,
           SupersedeCommand.class,
           MaintenanceCommand.class,
+          DrainCommand.class,
           TopologyCommand.class,
           DoctorCommand.class,
           VerifyCommand.class,

@@ -73,7 +73,7 @@ public final class ClusterState {
   private final MaintenanceLog maintenance = new MaintenanceLog();
   private final DrainLog drains = new DrainLog();
   private final CommandFragments fragments = new CommandFragments();
-  private final List<SnapshotPart> parts = List.of(archive, skippedWindows, maintenance);
+  private final List<SnapshotPart> parts = List.of(archive, skippedWindows, maintenance, drains);
   private long firstWindowStartMs = NO_WINDOW;
   private WindowTotals totals = WindowTotals.ZERO;
   private long attempt;

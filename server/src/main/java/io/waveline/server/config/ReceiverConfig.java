@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param consoleUrl where operators reach the console; by default the sending node's own address
  * @param advisories whether advisories are sent too; true by default
  * @param monitoring whether changes of the monitoring status are sent too; true by default
+ * @param drains whether a webhook gets the changes of drains; false by default
  */
 public record ReceiverConfig(
     String name,
@@ -21,7 +22,8 @@ public record ReceiverConfig(
     @Nullable String authorizationFile,
     @Nullable URI consoleUrl,
     @Nullable Boolean advisories,
-    @Nullable Boolean monitoring) {
+    @Nullable Boolean monitoring,
+    @Nullable Boolean drains) {
   /** The protocol that the receiver speaks. */
   public enum Type {
     ALERTMANAGER,
@@ -34,6 +36,9 @@ public record ReceiverConfig(
     requireHttpUrl("url", ConfigChecks.requireKey("url", url));
     if (url.getUserInfo() != null) {
       throw new InvalidInputException("url must not contain credentials; use authorization_file");
+    }
+    if (Boolean.TRUE.equals(drains) && type != Type.WEBHOOK) {
+      throw new InvalidInputException("drains needs a receiver of type webhook");
     }
     if (consoleUrl != null) {
       requireHttpUrl("console_url", consoleUrl);

@@ -55,6 +55,17 @@ final class DeliveryLoop {
     thread.start();
   }
 
+  /** Starts the loop, and wakes it after each change of the cluster's state or leader. */
+  void startWithStateListener() {
+    node.<Boolean>await(
+        (analyzer, done) -> {
+          analyzer.getState().addListener(this::wakeUp);
+          analyzer.getControlLog().addListener(this::wakeUp);
+          done.accept(true);
+        });
+    start();
+  }
+
   void wakeUp() {
     if (wakeUps.availablePermits() == 0) {
       wakeUps.release();

@@ -68,13 +68,7 @@ public final class FeedDelivery implements Closeable {
   public static FeedDelivery start(
       NodeAccess node, Receiver receiver, Feed feed, String clusterId) {
     FeedDelivery delivery = new FeedDelivery(node, receiver, feed, clusterId);
-    node.<Boolean>await(
-        (analyzer, done) -> {
-          analyzer.getState().addListener(delivery.loop::wakeUp);
-          analyzer.getControlLog().addListener(delivery.loop::wakeUp);
-          done.accept(true);
-        });
-    delivery.loop.start();
+    delivery.loop.startWithStateListener();
     return delivery;
   }
 

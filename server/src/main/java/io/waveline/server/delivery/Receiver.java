@@ -93,6 +93,10 @@ public final class Receiver {
     return !Boolean.FALSE.equals(config.monitoring());
   }
 
+  public boolean areDrainsEnabled() {
+    return Boolean.TRUE.equals(config.drains());
+  }
+
   boolean isAlertmanager() {
     return config.type() == ReceiverConfig.Type.ALERTMANAGER;
   }

@@ -101,6 +101,7 @@ public final class HttpServer implements Closeable {
               new WindowEndpoints(node).register(routes);
               new AlarmEndpoints(node).register(routes);
               new MaintenanceEndpoints(node).register(routes);
+              new DrainEndpoints(node).register(routes);
               new BackupEndpoints(node).register(routes);
               for (Feed feed : Feed.values()) {
                 new FeedEndpoints(node, feed).register(routes);

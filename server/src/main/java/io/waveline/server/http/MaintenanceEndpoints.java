@@ -27,7 +27,6 @@ import java.util.regex.Pattern;
 public final class MaintenanceEndpoints {
   public static final String PATH = "/api/v1/maintenance";
 
-  private static final Pattern ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
   private static final Duration MAX_DURATION = Duration.ofDays(90);
   private static final List<String> FIELD_NAMES =
       List.of("id", "link", "device", "region", "reason", "start_ms", "end_ms", "duration_ms");
@@ -81,10 +80,7 @@ public final class MaintenanceEndpoints {
             "unknown field '" + name + "'; expected one of " + FIELD_NAMES);
       }
     }
-    String id = fields.findText("id").orElseGet(MaintenanceEndpoints::createId);
-    if (!ID_PATTERN.matcher(id).matches()) {
-      throw new InvalidInputException("id must match " + ID_PATTERN + ", got '" + id + "'");
-    }
+    String id = Requests.requireValidId(fields.findText("id").orElseGet(MaintenanceEndpoints::createId));
     Optional<Long> durationMs = fields.findMilliseconds("duration_ms");
     if (durationMs.isPresent() == fields.findMilliseconds("end_ms").isPresent()) {
       throw new InvalidInputException("expected exactly one of end_ms and duration_ms");

@@ -1,5 +1,6 @@
 package io.waveline.server.http;
 
+import java.util.regex.Pattern;
 import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
 import io.javalin.http.UploadedFile;
@@ -19,6 +20,8 @@ final class Requests {
   static final long MAX_TIME_MS = 253_402_300_800_000L;
 
   static final int MAX_JSON_BYTES = 64 << 10;
+
+  private static final Pattern ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
   private Requests() {}
 
@@ -79,6 +82,14 @@ final class Requests {
   /** Parses a small JSON or YAML body with the checks of a configuration file. */
   static <T> T readBody(Context context, Class<T> type) throws IOException {
     return Yaml.parse("request body", openBody(context, MAX_JSON_BYTES).readAllBytes(), type);
+  }
+
+  /** Returns {@code id}, which a client has chosen so that it can repeat its request. */
+  static String requireValidId(String id) {
+    if (!ID_PATTERN.matcher(id).matches()) {
+      throw new InvalidInputException("id must match " + ID_PATTERN + ", got '" + id + "'");
+    }
+    return id;
   }
 
   static @Nullable UploadedFile findUploadedFile(Context context, String name) {

@@ -1,5 +1,6 @@
 package io.waveline.server.node;
 
+import io.waveline.server.delivery.DrainDelivery;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.state.Backup;
 import io.waveline.cluster.state.ClusterState;
@@ -134,6 +135,9 @@ public final class NodeServer implements Closeable {
     for (Receiver receiver : receivers) {
       if (receiver.isMonitoringEnabled()) {
         resources.push(MonitoringDelivery.start(node, receiver, settings.config().clusterId()));
+      }
+      if (receiver.areDrainsEnabled()) {
+        resources.push(DrainDelivery.start(node, receiver, settings.config().clusterId()));
       }
       for (Feed feed : receiver.listFeeds()) {
         FeedDelivery delivery =

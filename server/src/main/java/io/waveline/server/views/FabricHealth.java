@@ -158,26 +158,12 @@ public final class FabricHealth {
         || healthByLink.getOrDefault(linkId, defaultHealth).state().compareTo(State.ADVISORY) <= 0;
   }
 
-  /**
-   * A drain often withdraws one end's routes only, and the other end keeps a route that no traffic
-   * reaches.
-   */
   public boolean isDrained(String linkId) {
     if (routing == null) {
       return false;
     }
     int link = routing.getTopology().findLink(linkId);
-    if (link == Topology.NONE
-        || (routing.isRouted(2 * link) && routing.isRouted(2 * link + 1))
-        || IntStream.of(2 * link, 2 * link + 1)
-            .map(routing.getTopology()::getSourceDevice)
-            .anyMatch(routing::hasUnknownRoute)) {
-      return false;
-    }
-    return routing.isRoutedEitherWay(link)
-        ? !Objects.requireNonNull(transitSearch)
-            .isLinkOnAnyPath(2 * link + (routing.isRouted(2 * link) ? 0 : 1))
-        : !routing.hasAnyRoute(link);
+    return link != Topology.NONE && Objects.requireNonNull(transitSearch).isDrained(link);
   }
 
   private static Health createDefaultHealth(Topology topology, FabricSnapshot snapshot) {

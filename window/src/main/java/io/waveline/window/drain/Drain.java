@@ -1,5 +1,6 @@
 package io.waveline.window.drain;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.waveline.window.verdict.Evidence;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Drain(
     String id,
+    @JsonIgnore DrainTarget target,
     String link,
     List<String> regions,
     String reason,
@@ -26,6 +28,11 @@ public record Drain(
     @Nullable Long grantedMs,
     @Nullable Long expiresMs,
     long updatedMs) {
+
+  /** A grant keeps its state for a time after it has expired, in case the link was just drained. */
+  public boolean hasExpiredGrant(long timeMs) {
+    return state == State.GRANTED && expiresMs != null && expiresMs <= timeMs;
+  }
 
   /** The first four states are open, and the others final. */
   public enum State {

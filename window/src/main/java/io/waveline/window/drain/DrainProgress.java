@@ -155,6 +155,7 @@ public final class DrainProgress {
   public Drain toDrain() {
     return new Drain(
         request.id(),
+        request.target(),
         request.target().link(),
         request.target().regions(),
         request.reason(),
