@@ -83,7 +83,7 @@ class DrainCheck:
         cables.repair_link(host_link)
 
     def check_concurrent_requests(self) -> None:
-        """Asks for all uplinks of two racks, of which safety limits one and the budget the other."""
+        """Asks for all uplinks of two racks. Safety limits one, and the budget the other."""
         self.deployment.automation.kill_process()
         used_count = sum("granted_ms" in drain for drain in fetch_json_lines("drains"))
         self.deployment.run_waveline(f"drain budget --per-hour {used_count + 6} --cluster cluster")

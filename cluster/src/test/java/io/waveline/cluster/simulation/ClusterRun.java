@@ -186,6 +186,7 @@ final class ClusterRun {
     waitUntil(this::isConverged, "the nodes and senders did not finish");
     int comparedCount = OfflineComparison.compareWindows(cluster);
     cluster.maintenance.checkPublications();
+    cluster.drains.checkGrants();
     compareHistory();
     verifyRandomWindows();
     checkHolders();

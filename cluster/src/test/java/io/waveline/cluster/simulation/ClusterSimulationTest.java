@@ -98,6 +98,17 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void grantsOnlySafeDrainsAcrossChangesOfLeader() {
+    StringBuilder trace = new StringBuilder();
+    List<FaultKind> kinds = List.of(FaultKind.DRAIN_REQUESTS, FaultKind.LARGEST_MINORITY_LOSS, FaultKind.DELAYED_COMMIT);
+    for (long seed = 1; seed <= 4; seed++) {
+      Result result = ClusterRun.runSeed(seed, new Options(3, kinds, false, 0), trace::append);
+      assertThat(result.comparedWindowCount()).isPositive();
+    }
+    assertThat(trace).contains(" was granted");
+  }
+
+  @Test
   void findsTextOfEveryPlantedBug() throws IOException {
     try (Stream<Path> bugs = Files.list(Path.of("src/test/planted-bugs"))) {
       for (Path bug : bugs.toList()) {

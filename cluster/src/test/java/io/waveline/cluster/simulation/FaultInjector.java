@@ -117,6 +117,7 @@ final class FaultInjector {
       case PARTIAL_UPGRADE -> upgradeBareMajority(name);
       case MAINTENANCE ->
           !hosts.isEmpty() && cluster.maintenance.startMaintenance(hosts.getFirst(), durationMs);
+      case DRAIN_REQUESTS -> cluster.drains.requestDrains();
       case OPERATOR_SUPERSEDE -> !hosts.isEmpty() && supersedeAlarm(hosts.getFirst());
     };
   }

@@ -55,6 +55,8 @@ enum FaultKind {
   PARTIAL_UPGRADE,
   /** Not a fault: an operator starts a maintenance, and may end it early. */
   MAINTENANCE,
+  /** Not a fault: several clients ask to drain the uplinks of one rack. */
+  DRAIN_REQUESTS,
   /** Not a fault: an operator supersedes the open alarm. */
   OPERATOR_SUPERSEDE
 }

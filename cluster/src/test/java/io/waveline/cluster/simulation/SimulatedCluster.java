@@ -41,6 +41,7 @@ final class SimulatedCluster {
   final CommitProposals proposals = new CommitProposals();
   final Ledger ledger;
   final MaintenanceOperator maintenance = new MaintenanceOperator(this);
+  final DrainOperator drains = new DrainOperator(this);
   final FailingSteps failingSteps;
   final Availability availability;
 
