@@ -24,29 +24,48 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "drain",
-    description = "Grants safe drains of links, and reports their effect. It never changes a switch.")
+    description =
+        "Grants safe drains of links, and reports their effect. It never changes a switch.")
 final class DrainCommand {
   @Spec private CommandSpec spec;
 
   record RegionBudget(String region, int grantsPerHour, int recentGrants) {}
 
-  @Command(name = "request", description = "Asks for a grant to drain a link. The exit status is 0 only if it is granted.")
+  @Command(
+      name = "request",
+      description = "Asks for a grant to drain a link. The exit status is 0 only if it is granted.")
   void requestDrain(
       @Parameters(paramLabel = "LINK", description = "The link's id.") String link,
-      @Option(names = "--reason", required = true, paramLabel = "TEXT", description = "Why it is to be drained.") String reason,
-      @Option(names = "--id", paramLabel = "ID", description = "A name that makes the request safe to repeat (default: a random one).")
+      @Option(
+              names = "--reason",
+              required = true,
+              paramLabel = "TEXT",
+              description = "Why it is to be drained.")
+          String reason,
+      @Option(
+              names = "--id",
+              paramLabel = "ID",
+              description = "A name that makes the request safe to repeat (default: a random one).")
           @Nullable String id,
       @Mixin ClusterOptions cluster,
       @Mixin OutputOptions output)
       throws IOException {
     Map<String, String> request =
-        Map.of("id", Objects.requireNonNullElseGet(id, DrainEndpoints::createId), "link", link, "reason", reason);
+        Map.of(
+            "id",
+            Objects.requireNonNullElseGet(id, DrainEndpoints::createId),
+            "link",
+            link,
+            "reason",
+            reason);
     try (ClusterClient client = cluster.openClient(Permission.WRITE)) {
       printDrains(List.of(sendJson(client, "POST", DrainEndpoints.PATH, request)), output);
     }
   }
 
-  @Command(name = "release", description = "Ends a drain whose link is in service, or stays out of service for good.")
+  @Command(
+      name = "release",
+      description = "Ends a drain whose link is in service, or stays out of service for good.")
   void releaseDrain(
       @Parameters(paramLabel = "ID", description = "Its id, as 'drain list' prints it.") String id,
       @Mixin ClusterOptions cluster,
@@ -54,30 +73,47 @@ final class DrainCommand {
       throws IOException {
     try (ClusterClient client = cluster.openClient(Permission.WRITE)) {
       String path = DrainEndpoints.PATH + "/" + ApiPaths.encodeText(id);
-      printDrains(List.of(Json.MAPPER.readTree(client.send("DELETE", path, "application/json", new byte[0]))), output);
+      printDrains(
+          List.of(
+              Json.MAPPER.readTree(client.send("DELETE", path, "application/json", new byte[0]))),
+          output);
     }
   }
 
   @Command(name = "list", description = "Lists the open drains.")
   void listDrains(
-      @Option(names = "--all", description = "Also lists the refused and the ended ones.") boolean includesEnded,
+      @Option(names = "--all", description = "Also lists the refused and the ended ones.")
+          boolean includesEnded,
       @Mixin ClusterOptions cluster,
       @Mixin OutputOptions output)
       throws IOException {
     try (ClusterClient client = cluster.openClient(Permission.READ)) {
       printDrains(
           client.getJsonLines(DrainEndpoints.PATH, JsonNode.class).stream()
-              .filter(drain -> includesEnded || Json.MAPPER.treeToValue(drain.path("state"), Drain.State.class).isOpen())
+              .filter(
+                  drain ->
+                      includesEnded
+                          || Json.MAPPER
+                              .treeToValue(drain.path("state"), Drain.State.class)
+                              .isOpen())
               .toList(),
           output);
     }
   }
 
-  @Command(name = "budget", description = "Prints or changes the most grants in an hour for each region.")
+  @Command(
+      name = "budget",
+      description = "Prints or changes the most grants in an hour for each region.")
   void changeBudget(
-      @Option(names = "--per-hour", paramLabel = "N", description = "Sets the limit of each region without one of its own.")
+      @Option(
+              names = "--per-hour",
+              paramLabel = "N",
+              description = "Sets the limit of each region without one of its own.")
           @Nullable Integer grantsPerHour,
-      @Option(names = "--region", paramLabel = "NAME=N", description = "Sets the limit of one region.")
+      @Option(
+              names = "--region",
+              paramLabel = "NAME=N",
+              description = "Sets the limit of one region.")
           @Nullable Map<String, Integer> regionLimits,
       @Mixin ClusterOptions cluster,
       @Mixin OutputOptions output)
@@ -89,15 +125,24 @@ final class DrainCommand {
         Map<String, Integer> limits = new TreeMap<>(budget.regions());
         limits.putAll(Objects.requireNonNullElse(regionLimits, Map.of()));
         BudgetBody change =
-            new BudgetBody(budget.revision(), Objects.requireNonNullElse(grantsPerHour, budget.grantsPerHour()), limits, null, null);
-        budget = Json.MAPPER.treeToValue(sendJson(client, "PUT", DrainEndpoints.BUDGET_PATH, change), BudgetBody.class);
+            new BudgetBody(
+                budget.revision(),
+                Objects.requireNonNullElse(grantsPerHour, budget.grantsPerHour()),
+                limits,
+                null,
+                null);
+        budget =
+            Json.MAPPER.treeToValue(
+                sendJson(client, "PUT", DrainEndpoints.BUDGET_PATH, change), BudgetBody.class);
       }
       printBudget(budget, output);
     }
   }
 
-  private static JsonNode sendJson(ClusterClient client, String method, String path, Object body) throws IOException {
-    return Json.MAPPER.readTree(client.send(method, path, "application/json", Json.MAPPER.writeValueAsBytes(body)));
+  private static JsonNode sendJson(ClusterClient client, String method, String path, Object body)
+      throws IOException {
+    return Json.MAPPER.readTree(
+        client.send(method, path, "application/json", Json.MAPPER.writeValueAsBytes(body)));
   }
 
   private void printBudget(BudgetBody budget, OutputOptions output) {
@@ -105,12 +150,19 @@ final class DrainCommand {
     output.printRows(
         out,
         Objects.requireNonNull(budget.recentGrants()).entrySet().stream()
-            .map(entry -> new RegionBudget(entry.getKey(), budget.regions().getOrDefault(entry.getKey(), budget.grantsPerHour()), entry.getValue()))
+            .map(
+                entry ->
+                    new RegionBudget(
+                        entry.getKey(),
+                        budget.regions().getOrDefault(entry.getKey(), budget.grantsPerHour()),
+                        entry.getValue()))
             .toList(),
         List.of("REGION", "GRANTS AN HOUR", "USED"),
         row -> List.of(row.region, row.grantsPerHour, row.recentGrants));
     if (budget.suspendedUntilMs() != null && !output.isJson()) {
-      out.println("After a restore, nothing is granted until %s or until the budget is set.".formatted(Instant.ofEpochMilli(budget.suspendedUntilMs())));
+      out.println(
+          "After a restore, nothing is granted until %s or until the budget is set."
+              .formatted(Instant.ofEpochMilli(budget.suspendedUntilMs())));
     }
   }
 
@@ -131,7 +183,11 @@ final class DrainCommand {
   private static String describeState(JsonNode drain) {
     String detail = drain.path("detail").asString();
     return switch (drain.path("state").asString()) {
-      case "granted" -> "Drain it before " + Instant.ofEpochSecond(drain.path("expires_ms").asLong() / 1000) + ". " + detail;
+      case "granted" ->
+          "Drain it before "
+              + Instant.ofEpochSecond(drain.path("expires_ms").asLong() / 1000)
+              + ". "
+              + detail;
       case "drained" -> drain.path("outcome").path("summary").asString(detail);
       default -> detail;
     };

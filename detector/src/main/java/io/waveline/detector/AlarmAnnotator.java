@@ -25,7 +25,11 @@ final class AlarmAnnotator {
 
   AlarmAnnotator(Observation observation, DrainLoads drainLoads, Lifecycle lifecycle) {
     routing = observation.context().routing();
-    isNamed = link -> lifecycle.isImpaired(link) || (!newlyAdvisedLinks.isEmpty() && newlyAdvisedLinks.contains(routing.getTopology().getLinkId(link)));
+    isNamed =
+        link ->
+            lifecycle.isImpaired(link)
+                || (!newlyAdvisedLinks.isEmpty()
+                    && newlyAdvisedLinks.contains(routing.getTopology().getLinkId(link)));
     isImpaired = isNamed.or(lifecycle::isOutOfService).or(observation::isUnobserved);
     loads =
         new DrainSafety.Loads(

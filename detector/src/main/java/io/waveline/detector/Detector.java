@@ -1,7 +1,5 @@
 package io.waveline.detector;
 
-import io.waveline.window.drain.DrainObservation;
-import io.waveline.window.drain.DrainQuery;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.coverage.WindowCoverage;
@@ -43,6 +41,8 @@ import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
+import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.drain.DrainQuery;
 import io.waveline.window.verdict.Details;
 import io.waveline.window.verdict.Diagnostics;
 import io.waveline.window.verdict.Findings;
@@ -211,7 +211,9 @@ public final class Detector {
 
   /** Follows the last round. An incomplete window, or one of the warm-up, observes nothing. */
   public List<DrainObservation> observeDrains(List<DrainQuery> queries) {
-    return drainObserver == null || queries.isEmpty() ? List.of() : drainObserver.observeDrains(queries);
+    return drainObserver == null || queries.isEmpty()
+        ? List.of()
+        : drainObserver.observeDrains(queries);
   }
 
   public void writeTo(Checkpoint checkpoint) {
@@ -402,8 +404,12 @@ public final class Detector {
     Details details = reports.createDetails(diagnostics).withFindings(allFindings, slowHostLinks);
 
     outsideLoad.addWindow(window.statistics, context.topology(), isComplete);
-    AlarmAnnotator annotator = new AlarmAnnotator(observation, new DrainLoads(observation, outsideLoad), lifecycle);
-    Detection result = annotator.annotateDetection(new Detection(lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details));
+    AlarmAnnotator annotator =
+        new AlarmAnnotator(observation, new DrainLoads(observation, outsideLoad), lifecycle);
+    Detection result =
+        annotator.annotateDetection(
+            new Detection(
+                lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details));
     if (isComplete && !isWarmingUp()) {
       drainObserver = new DrainObserver(observation, lifecycle, annotator, result);
     }

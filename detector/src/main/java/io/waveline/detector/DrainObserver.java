@@ -67,7 +67,8 @@ final class DrainObserver {
       }
     }
 
-    DrainTrafficCounter counter = new DrainTrafficCounter(observation, lifecycle.listEvidence(), links);
+    DrainTrafficCounter counter =
+        new DrainTrafficCounter(observation, lifecycle.listEvidence(), links);
     List<DrainObservation> observations = new ArrayList<>();
     for (int index = 0; index < links.length; index++) {
       DrainQuery query = queries.get(index);
@@ -76,14 +77,20 @@ final class DrainObserver {
         observations.add(observeRemovedLink(query));
         continue;
       }
-      Safety safety = query.isPending() ? objection.orElseGet(() -> assessSafety(link, reservedLinks)) : null;
+      Safety safety =
+          query.isPending() ? objection.orElseGet(() -> assessSafety(link, reservedLinks)) : null;
       if (safety != null && safety.isSafe()) {
         reservedLinks.set(link);
       }
       List<String> ignoredLinks =
           Objects.requireNonNullElseGet(
               query.ignoredLinks(),
-              () -> counter.listReplacements(link).filter(annotator::isNamed).mapToObj(topology::getLinkId).toList());
+              () ->
+                  counter
+                      .listReplacements(link)
+                      .filter(annotator::isNamed)
+                      .mapToObj(topology::getLinkId)
+                      .toList());
       observations.add(
           new DrainObservation(
               query.id(),
@@ -118,10 +125,14 @@ final class DrainObserver {
                 || annotator.isImpaired(other)
                 || !routing.isRouted(2 * other)
                 || !routing.isRouted(2 * other + 1)
-                || (topology.isRedundantLink(other) && observeCable(other) == Service.OUT_OF_SERVICE);
-    DrainSafety.Advice advice = new DrainSafety(routing, link, isUnavailable).assessLoad(annotator.getLoads());
+                || (topology.isRedundantLink(other)
+                    && observeCable(other) == Service.OUT_OF_SERVICE);
+    DrainSafety.Advice advice =
+        new DrainSafety(routing, link, isUnavailable).assessLoad(annotator.getLoads());
     if (!advice.isSafe()) {
-      return new Safety(false, advice.reason() + (reservedLinks.isEmpty() ? "" : " The open drains are counted."));
+      return new Safety(
+          false,
+          advice.reason() + (reservedLinks.isEmpty() ? "" : " The open drains are counted."));
     }
     return findPublishedObjection(topology.getLinkId(link))
         .or(() -> UpDownPaths.describeLostPath(routing, link, isUnavailable))
@@ -165,9 +176,11 @@ final class DrainObserver {
       int channel = direction;
       DoubleSummaryStatistics counts =
           Arrays.stream(topology.listRedundantLinks(link))
-              .mapToDouble(cable -> observation.counts().getExposure(cable, channel, Severity.STALLED))
+              .mapToDouble(
+                  cable -> observation.counts().getExposure(cable, channel, Severity.STALLED))
               .summaryStatistics();
-      if (observation.counts().getExposure(link, channel, Severity.STALLED) < MAX_IDLE_SHARE * counts.getMax()) {
+      if (observation.counts().getExposure(link, channel, Severity.STALLED)
+          < MAX_IDLE_SHARE * counts.getMax()) {
         return counts.getMax() >= MIN_ACTIVE_COUNT ? Service.OUT_OF_SERVICE : Service.UNKNOWN;
       }
       isUsed |= counts.getMin() < counts.getMax();

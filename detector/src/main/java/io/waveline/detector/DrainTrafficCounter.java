@@ -45,7 +45,8 @@ final class DrainTrafficCounter {
     causes.andNot(observation.model().findSlowHostLinks());
     for (WindowEvidence evidence : candidates) {
       if (causes.get(evidence.link)) {
-        evidence.crossings.forEach(flow -> addMaskedOutlier(flow.record, evidence, causes, countedLinks));
+        evidence.crossings.forEach(
+            flow -> addMaskedOutlier(flow.record, evidence, causes, countedLinks));
       }
     }
   }
@@ -56,7 +57,9 @@ final class DrainTrafficCounter {
     int tier = topology.getTier(topology.getTargetDevice(2 * link));
     return IntStream.range(0, topology.getPortCount(device))
         .map(port -> topology.getEgressLink(device, port))
-        .filter(egress -> egress >> 1 != link && topology.getTier(topology.getTargetDevice(egress)) == tier)
+        .filter(
+            egress ->
+                egress >> 1 != link && topology.getTier(topology.getTargetDevice(egress)) == tier)
         .map(egress -> egress >> 1);
   }
 
@@ -64,7 +67,8 @@ final class DrainTrafficCounter {
     if (observation.hidesRecovery(link)) {
       return DrainTraffic.ZERO;
     }
-    IntPredicate isCounted = other -> other != link && !ignoredLinks.contains(topology.getLinkId(other));
+    IntPredicate isCounted =
+        other -> other != link && !ignoredLinks.contains(topology.getLinkId(other));
     return new DrainTraffic(
         countFlows(link, isCounted),
         listReplacements(link)
@@ -74,7 +78,8 @@ final class DrainTrafficCounter {
         1);
   }
 
-  private void addMaskedOutlier(OutlierFlow flow, WindowEvidence cause, BitSet causes, BitSet countedLinks) {
+  private void addMaskedOutlier(
+      OutlierFlow flow, WindowEvidence cause, BitSet causes, BitSet countedLinks) {
     int[] hops = flow.hops();
     for (int index = 0; index < hops.length; index++) {
       int link = hops[index] / LinkCounts.CHANNEL_COUNT;
@@ -86,9 +91,14 @@ final class DrainTrafficCounter {
         continue;
       }
       long causeCount =
-          Arrays.stream(hops).map(hop -> hop / LinkCounts.CHANNEL_COUNT).filter(causes::get).distinct().count();
+          Arrays.stream(hops)
+              .map(hop -> hop / LinkCounts.CHANNEL_COUNT)
+              .filter(causes::get)
+              .distinct()
+              .count();
       double scale = 1 / cause.fractions[flow.getBand()];
-      double count = scale * flow.weights()[index] / LinkRows.FULL_WEIGHT / (double) Math.max(1, causeCount);
+      double count =
+          scale * flow.weights()[index] / LinkRows.FULL_WEIGHT / (double) Math.max(1, causeCount);
       maskedOutliersByLink
           .computeIfAbsent(link, _ -> new ArrayList<>())
           .add(new MaskedOutlier(cause.link, flow.getBand(), count, scale));
@@ -104,17 +114,24 @@ final class DrainTrafficCounter {
       for (int direction = 0; direction < 2; direction++) {
         double slowCount = counts.getOutlierCount(link, direction, band);
         double expectedCount =
-            counts.getExposure(link, direction, band) * observation.model().getRate(link, direction, band);
-        tail = tail.addCounts(new FlowCounts.Tail(slowCount, expectedCount, dispersion * slowCount));
+            counts.getExposure(link, direction, band)
+                * observation.model().getRate(link, direction, band);
+        tail =
+            tail.addCounts(new FlowCounts.Tail(slowCount, expectedCount, dispersion * slowCount));
       }
       for (MaskedOutlier outlier : maskedOutliersByLink.getOrDefault(link, List.of())) {
         if (outlier.band == band && isCauseCounted.test(outlier.cause)) {
-          tail = tail.addCounts(new FlowCounts.Tail(outlier.count, 0, dispersion * outlier.scale * outlier.count));
+          tail =
+              tail.addCounts(
+                  new FlowCounts.Tail(
+                      outlier.count, 0, dispersion * outlier.scale * outlier.count));
         }
       }
       tails.addFirst(tail);
     }
     return new FlowCounts(
-        counts.getExposure(link, 0, Severity.STALLED) + counts.getExposure(link, 1, Severity.STALLED), tails);
+        counts.getExposure(link, 0, Severity.STALLED)
+            + counts.getExposure(link, 1, Severity.STALLED),
+        tails);
   }
 }

@@ -15,14 +15,17 @@ final class UpDownPaths {
   private UpDownPaths() {}
 
   /** Returns a sentence if {@code link} is on the last available path to a rack. */
-  static Optional<String> describeLostPath(RoutingView routing, int link, IntPredicate isUnavailable) {
+  static Optional<String> describeLostPath(
+      RoutingView routing, int link, IntPredicate isUnavailable) {
     Topology topology = routing.getTopology();
     if (!routing.isRoutedEitherWay(link)) {
       return Optional.empty();
     }
     int source = topology.getSourceDevice(2 * link);
-    BitSet lostSwitches = findReachable(topology, source, other -> other != link && isUnavailable.test(other));
-    lostSwitches.andNot(findReachable(topology, source, other -> other == link || isUnavailable.test(other)));
+    BitSet lostSwitches =
+        findReachable(topology, source, other -> other != link && isUnavailable.test(other));
+    lostSwitches.andNot(
+        findReachable(topology, source, other -> other == link || isUnavailable.test(other)));
     return lostSwitches.stream()
         .filter(device -> topology.getTier(device) == 1)
         .mapToObj(

@@ -1,6 +1,5 @@
 package io.waveline.cluster.state;
 
-import io.waveline.window.drain.DrainObservation;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Compression;
@@ -8,6 +7,7 @@ import io.waveline.common.ContentHash;
 import io.waveline.common.Windows;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
+import io.waveline.window.drain.DrainObservation;
 import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
 import io.waveline.window.verdict.WindowLine;
@@ -406,7 +406,8 @@ public final class ClusterState {
         yield true;
       }
       case Command.CommitWindow commit -> commitWindow(commit, List.of());
-      case Command.CommitWindowWithDrains observed -> commitWindow(observed.commit(), observed.observations());
+      case Command.CommitWindowWithDrains observed ->
+          commitWindow(observed.commit(), observed.observations());
       case Command.RequestDrain drain -> drains.addRequest(drain.request());
       case Command.ReleaseDrain release -> drains.releaseDrain(release);
       case Command.SetDrainBudget change -> drains.setBudget(change);

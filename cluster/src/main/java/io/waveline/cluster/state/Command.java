@@ -1,11 +1,11 @@
 package io.waveline.cluster.state;
 
-import io.waveline.window.drain.DrainObservation;
-import io.waveline.window.drain.DrainRequest;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.routes.WriterStamp;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
+import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.drain.DrainRequest;
 import io.waveline.window.verdict.AdvisoryChange;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.WindowLine;
@@ -144,7 +144,8 @@ public sealed interface Command {
       implements Command {}
 
   /** Applies {@code commit}, and advances the open drains by what its window shows of them. */
-  record CommitWindowWithDrains(CommitWindow commit, List<DrainObservation> observations) implements Command {}
+  record CommitWindowWithDrains(CommitWindow commit, List<DrainObservation> observations)
+      implements Command {}
 
   /**
    * Records a request for a drain, as pending or as refused. The command is refused if its id has

@@ -1,7 +1,5 @@
 package io.waveline.cluster.state;
 
-import io.waveline.window.drain.DrainObservation;
-import io.waveline.window.drain.DrainRequest;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
@@ -10,6 +8,8 @@ import io.waveline.common.Json;
 import io.waveline.fabric.routes.WriterStamp;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
+import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.drain.DrainRequest;
 import io.waveline.window.verdict.AdvisoryChange;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.WindowLine;
@@ -171,10 +171,17 @@ final class CommandCodec {
       case Command.EndMaintenance end ->
           writer.writeByte(END_MAINTENANCE).writeString(end.id()).writeLong(end.endMs());
       case Command.CommitWindowWithDrains observed ->
-          writer.writeByte(COMMIT_WINDOW_WITH_DRAINS).writeBytes(encode(observed.commit())).writeList(observed.observations(), CommandCodec::writeJson);
-      case Command.RequestDrain drain -> writeJson(drain.request(), writer.writeByte(REQUEST_DRAIN));
-      case Command.ReleaseDrain release -> writer.writeByte(RELEASE_DRAIN).writeString(release.id()).writeLong(release.timeMs());
-      case Command.SetDrainBudget change -> writeJson(change.budget(), writer.writeByte(SET_DRAIN_BUDGET).writeVarLong(change.revision()));
+          writer
+              .writeByte(COMMIT_WINDOW_WITH_DRAINS)
+              .writeBytes(encode(observed.commit()))
+              .writeList(observed.observations(), CommandCodec::writeJson);
+      case Command.RequestDrain drain ->
+          writeJson(drain.request(), writer.writeByte(REQUEST_DRAIN));
+      case Command.ReleaseDrain release ->
+          writer.writeByte(RELEASE_DRAIN).writeString(release.id()).writeLong(release.timeMs());
+      case Command.SetDrainBudget change ->
+          writeJson(
+              change.budget(), writer.writeByte(SET_DRAIN_BUDGET).writeVarLong(change.revision()));
       case Command.SetDeliveryCursor cursor ->
           writer
               .writeByte(SET_DELIVERY_CURSOR)
@@ -269,10 +276,13 @@ final class CommandCodec {
       case START_MAINTENANCE -> new Command.StartMaintenance(readJson(reader, Maintenance.class));
       case END_MAINTENANCE -> new Command.EndMaintenance(reader.readString(), reader.readLong());
       case COMMIT_WINDOW_WITH_DRAINS ->
-          new Command.CommitWindowWithDrains((Command.CommitWindow) decode(reader.readBytes()), reader.readList(input -> readJson(input, DrainObservation.class)));
+          new Command.CommitWindowWithDrains(
+              (Command.CommitWindow) decode(reader.readBytes()),
+              reader.readList(input -> readJson(input, DrainObservation.class)));
       case REQUEST_DRAIN -> new Command.RequestDrain(readJson(reader, DrainRequest.class));
       case RELEASE_DRAIN -> new Command.ReleaseDrain(reader.readString(), reader.readLong());
-      case SET_DRAIN_BUDGET -> new Command.SetDrainBudget(reader.readVarLong(), readJson(reader, DrainBudget.class));
+      case SET_DRAIN_BUDGET ->
+          new Command.SetDrainBudget(reader.readVarLong(), readJson(reader, DrainBudget.class));
       case SET_DELIVERY_CURSOR ->
           new Command.SetDeliveryCursor(reader.readString(), reader.readVarLong());
       case SEAL_WINDOW_PAGE ->

@@ -101,7 +101,8 @@ public final class DrainLog implements SnapshotPart {
     if (drainById.size() >= MAX_DRAIN_COUNT && !evictDrain()) {
       return false;
     }
-    Optional<String> refusal = findConflict(request).or(() -> findBudgetRefusal(request, request.timeMs()));
+    Optional<String> refusal =
+        findConflict(request).or(() -> findBudgetRefusal(request, request.timeMs()));
     DrainProgress drain = new DrainProgress(request);
     refusal.ifPresent(reason -> drain.changeState(State.REFUSED, reason));
     drainById.put(request.id(), drain);
@@ -193,7 +194,10 @@ public final class DrainLog implements SnapshotPart {
     return request.target().regions().stream()
         .filter(region -> countRecentGrants(region) >= budget.getLimit(region))
         .findFirst()
-        .map(region -> "Region '%s' has used its budget of %d an hour.".formatted(region, budget.getLimit(region)));
+        .map(
+            region ->
+                "Region '%s' has used its budget of %d an hour."
+                    .formatted(region, budget.getLimit(region)));
   }
 
   private Optional<String> findConflict(DrainRequest request) {

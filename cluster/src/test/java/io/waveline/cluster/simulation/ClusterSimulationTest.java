@@ -100,7 +100,9 @@ class ClusterSimulationTest {
   @Test
   void grantsOnlySafeDrainsAcrossChangesOfLeader() {
     StringBuilder trace = new StringBuilder();
-    List<FaultKind> kinds = List.of(FaultKind.DRAIN_REQUESTS, FaultKind.LARGEST_MINORITY_LOSS, FaultKind.DELAYED_COMMIT);
+    List<FaultKind> kinds =
+        List.of(
+            FaultKind.DRAIN_REQUESTS, FaultKind.LARGEST_MINORITY_LOSS, FaultKind.DELAYED_COMMIT);
     for (long seed = 1; seed <= 4; seed++) {
       Result result = ClusterRun.runSeed(seed, new Options(3, kinds, false, 0), trace::append);
       assertThat(result.comparedWindowCount()).isPositive();

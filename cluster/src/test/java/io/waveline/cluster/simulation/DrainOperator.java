@@ -37,18 +37,25 @@ final class DrainOperator {
     RandomGenerator random = cluster.simulation.getRandom();
     int rack = random.nextInt(RACK_COUNT);
     for (int spine = 0; spine < LeafSpineFabric.SPINE_COUNT; spine++) {
-      DrainTarget target = DrainTarget.of(TOPOLOGY, TOPOLOGY.findLink(LeafSpineFabric.getUplinkId(rack, spine)));
-      scheduleAttempt(new DrainRequest("D" + ++requestCount, target, "test", cluster.getTimeMs()), 0);
+      DrainTarget target =
+          DrainTarget.of(TOPOLOGY, TOPOLOGY.findLink(LeafSpineFabric.getUplinkId(rack, spine)));
+      scheduleAttempt(
+          new DrainRequest("D" + ++requestCount, target, "test", cluster.getTimeMs()), 0);
     }
     return true;
   }
 
   /** Requires that the cluster has converged. */
   void checkGrants() {
-    List<Drain> drains = cluster.analyzers.getFirst().getAnalyzer().getState().getDrains().listDrains(0);
+    List<Drain> drains =
+        cluster.analyzers.getFirst().getAnalyzer().getState().getDrains().listDrains(0);
     for (Drain grant : grantById.values()) {
       Invariant.DRAIN_GRANT_IS_DURABLE.require(
-          drains.stream().anyMatch(drain -> drain.id().equals(grant.id()) && Objects.equals(drain.grantedMs(), grant.grantedMs())),
+          drains.stream()
+              .anyMatch(
+                  drain ->
+                      drain.id().equals(grant.id())
+                          && Objects.equals(drain.grantedMs(), grant.grantedMs())),
           "%s was shown, but the cluster has %s",
           grant,
           drains);
@@ -71,7 +78,8 @@ final class DrainOperator {
                     new Command.RequestDrain(request),
                     result -> {
                       if (result == CommandResult.ACCEPTED) {
-                        recordDrain(analyzer.getState().getDrains().findDrain(request.id()).orElseThrow());
+                        recordDrain(
+                            analyzer.getState().getDrains().findDrain(request.id()).orElseThrow());
                       }
                     });
           }

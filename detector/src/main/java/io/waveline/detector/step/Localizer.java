@@ -1,7 +1,5 @@
 package io.waveline.detector.step;
 
-import io.waveline.window.drain.DrainObservation;
-import io.waveline.window.drain.DrainQuery;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
@@ -15,6 +13,8 @@ import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.drain.DrainQuery;
 import io.waveline.window.verdict.Verdict;
 import io.waveline.window.verdict.WindowLine;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.waveline.server.delivery;
 
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
+import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.views.DrainView;
-import io.waveline.fabric.Topology;
 import io.waveline.window.drain.Drain;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,7 +24,8 @@ public final class DrainDelivery implements Closeable {
   private final String cursorKey;
   private final DeliveryLoop loop;
 
-  private record WebhookBody(String clusterId, List<?> events, List<?> advisories, List<DrainView> drains) {}
+  private record WebhookBody(
+      String clusterId, List<?> events, List<?> advisories, List<DrainView> drains) {}
 
   private DrainDelivery(NodeAccess node, Receiver receiver, String clusterId) {
     this.node = node;
@@ -47,20 +48,27 @@ public final class DrainDelivery implements Closeable {
 
   private boolean deliverNext(HttpClient client) throws IOException, InterruptedException {
     List<Drain> drains =
-        node.query(analyzer -> loop.isLocalNodeSelected(analyzer) ? listChanges(analyzer.getState()) : List.of());
+        node.query(
+            analyzer ->
+                loop.isLocalNodeSelected(analyzer) ? listChanges(analyzer.getState()) : List.of());
     if (drains.isEmpty()) {
       return false;
     }
     long timeMs = node.query(_ -> node.getPublication().getClusterTimeMs());
     Topology topology = node.loadTopology();
     List<DrainView> views =
-        drains.stream().filter(drain -> !drain.hasExpiredGrant(timeMs)).map(drain -> DrainView.of(drain, topology)).toList();
+        drains.stream()
+            .filter(drain -> !drain.hasExpiredGrant(timeMs))
+            .map(drain -> DrainView.of(drain, topology))
+            .toList();
     receiver.post(client, new WebhookBody(clusterId, List.of(), List.of(), views));
     node.commit(new Command.SetDeliveryCursor(cursorKey, drains.getLast().offset()));
     return true;
   }
 
   private List<Drain> listChanges(ClusterState state) {
-    return state.getDrains().listDrains(state.getDeliveryCursor(cursorKey)).stream().limit(MAX_DRAINS_PER_REQUEST).toList();
+    return state.getDrains().listDrains(state.getDeliveryCursor(cursorKey)).stream()
+        .limit(MAX_DRAINS_PER_REQUEST)
+        .toList();
   }
 }

@@ -43,13 +43,14 @@ public final class DrainEndpoints {
 
   private final NodeAccess node;
 
-  private record RequestBody(@Nullable String id, String link, String reason) {
+  record RequestBody(@Nullable String id, String link, String reason) {
     RequestBody {
       if (link == null) {
         throw new InvalidInputException("the field 'link' is missing");
       }
       if (reason == null || reason.isBlank() || reason.length() > MAX_REASON_LENGTH) {
-        throw new InvalidInputException("reason must have 1 to " + MAX_REASON_LENGTH + " characters");
+        throw new InvalidInputException(
+            "reason must have 1 to " + MAX_REASON_LENGTH + " characters");
       }
     }
   }
@@ -102,13 +103,15 @@ public final class DrainEndpoints {
   /** The status is 200 only if the caller may drain the link now, or has drained it. */
   private void requestDrain(Context context) throws IOException, InterruptedException {
     RequestBody body = Requests.readBody(context, RequestBody.class);
-    String id = Requests.requireValidId(Objects.requireNonNullElseGet(body.id, DrainEndpoints::createId));
+    String id =
+        Requests.requireValidId(Objects.requireNonNullElseGet(body.id, DrainEndpoints::createId));
     Topology topology = LinkEndpoints.loadCurrentTopology(node);
     DrainTarget target = DrainTarget.of(topology, LinkEndpoints.requireLink(topology, body.link));
     if (findDrain(id).isEmpty()) {
       requireRecentWindow();
     }
-    if (!node.commit(new Command.RequestDrain(new DrainRequest(id, target, body.reason, getClusterTimeMs())))) {
+    if (!node.commit(
+        new Command.RequestDrain(new DrainRequest(id, target, body.reason, getClusterTimeMs())))) {
       throw new ConflictResponse(
           findDrain(id).isPresent()
               ? "drain '" + id + "' exists with another link"
@@ -123,19 +126,25 @@ public final class DrainEndpoints {
       context.status(HttpStatus.CONFLICT);
       response.put(
           "error",
-          "drain %s is %s: %s".formatted(id, drain.state().getLabel(), drain.detail().replaceFirst("\\.$", "")));
+          "drain %s is %s: %s"
+              .formatted(id, drain.state().getLabel(), drain.detail().replaceFirst("\\.$", "")));
     }
     Responses.sendJson(context, response);
   }
 
   private void requireRecentWindow() {
-    node.query(analyzer -> ClusterMonitoring.findOutages(analyzer.getState(), node.getPublication(), System.nanoTime()))
+    node
+        .query(
+            analyzer ->
+                ClusterMonitoring.findOutages(
+                    analyzer.getState(), node.getPublication(), System.nanoTime()))
         .keySet()
         .stream()
         .findFirst()
         .ifPresent(
             cause -> {
-              throw new ConflictResponse("no drain is granted without a recent window: " + cause.getSummary());
+              throw new ConflictResponse(
+                  "no drain is granted without a recent window: " + cause.getSummary());
             });
   }
 
@@ -148,7 +157,8 @@ public final class DrainEndpoints {
       }
       Thread.sleep(POLL_PERIOD_MS);
     }
-    throw new UnavailableException("drain '" + id + "' is still pending; repeat the request with this id");
+    throw new UnavailableException(
+        "drain '" + id + "' is still pending; repeat the request with this id");
   }
 
   private void releaseDrain(Context context) {
@@ -169,7 +179,9 @@ public final class DrainEndpoints {
         throw new NotFoundResponse("the topology has no region '" + region + "'");
       }
     }
-    if (!node.commit(new Command.SetDrainBudget(body.revision, new DrainBudget(body.grantsPerHour, body.regions)))) {
+    if (!node.commit(
+        new Command.SetDrainBudget(
+            body.revision, new DrainBudget(body.grantsPerHour, body.regions)))) {
       throw new ConflictResponse("revision " + body.revision + " is not the budget's present one");
     }
     sendBudget(context);
@@ -213,6 +225,7 @@ public final class DrainEndpoints {
   }
 
   private Drain requireDrain(String id) {
-    return findDrain(id).orElseThrow(() -> new NotFoundResponse("no drain has the id '" + id + "'"));
+    return findDrain(id)
+        .orElseThrow(() -> new NotFoundResponse("no drain has the id '" + id + "'"));
   }
 }

@@ -21,7 +21,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.regex.Pattern;
 
 /** Starts, lists and ends periods of maintenance. */
 public final class MaintenanceEndpoints {
@@ -80,7 +79,8 @@ public final class MaintenanceEndpoints {
             "unknown field '" + name + "'; expected one of " + FIELD_NAMES);
       }
     }
-    String id = Requests.requireValidId(fields.findText("id").orElseGet(MaintenanceEndpoints::createId));
+    String id =
+        Requests.requireValidId(fields.findText("id").orElseGet(MaintenanceEndpoints::createId));
     Optional<Long> durationMs = fields.findMilliseconds("duration_ms");
     if (durationMs.isPresent() == fields.findMilliseconds("end_ms").isPresent()) {
       throw new InvalidInputException("expected exactly one of end_ms and duration_ms");

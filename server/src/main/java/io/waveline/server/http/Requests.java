@@ -1,6 +1,5 @@
 package io.waveline.server.http;
 
-import java.util.regex.Pattern;
 import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
 import io.javalin.http.UploadedFile;
@@ -12,6 +11,7 @@ import java.io.InputStream;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads parameters and bodies. Invalid ones are answered with 400, oversized ones with 413. */

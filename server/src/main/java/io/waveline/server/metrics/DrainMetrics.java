@@ -22,7 +22,11 @@ final class DrainMetrics {
           "Links that are drained under a grant, by the drain's effect on their traffic.",
           (double)
               drains.stream()
-                  .filter(drain -> drain.state() == Drain.State.DRAINED && drain.outcome() != null && drain.outcome().result() == result)
+                  .filter(
+                      drain ->
+                          drain.state() == Drain.State.DRAINED
+                              && drain.outcome() != null
+                              && drain.outcome().result() == result)
                   .count(),
           "result",
           result.getLabel());

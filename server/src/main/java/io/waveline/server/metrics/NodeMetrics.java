@@ -52,7 +52,8 @@ public final class NodeMetrics {
   public void writeTo(OutputStream output) throws IOException {
     MetricSet metrics = node.query(this::collect);
     MonitoringMetrics.collect(metrics, ClusterMonitoring.assess(node));
-    DrainMetrics.collect(metrics, node.query(analyzer -> analyzer.getState().getDrains().listDrains(0)));
+    DrainMetrics.collect(
+        metrics, node.query(analyzer -> analyzer.getState().getDrains().listDrains(0)));
     ProcessMetrics.collect(metrics);
     ProcessMetrics.collectFreeSpace(metrics, dataDirectory);
     if (relay != null) {

@@ -1,6 +1,5 @@
 package io.waveline.server.node;
 
-import io.waveline.server.delivery.DrainDelivery;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.state.Backup;
 import io.waveline.cluster.state.ClusterState;
@@ -17,6 +16,7 @@ import io.waveline.runtime.system.SystemRuntime;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.PidFile;
 import io.waveline.server.config.NodeSettings;
+import io.waveline.server.delivery.DrainDelivery;
 import io.waveline.server.delivery.FeedDelivery;
 import io.waveline.server.delivery.MonitoringDelivery;
 import io.waveline.server.delivery.Receiver;

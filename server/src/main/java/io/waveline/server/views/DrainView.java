@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public record DrainView(@JsonUnwrapped Drain drain, @Nullable LinkView location) {
   public static DrainView of(Drain drain, Topology topology) {
     int link = drain.target().findLink(topology);
-    return new DrainView(drain, link == Topology.NONE ? null : FabricViews.describeLink(topology, link, null));
+    return new DrainView(
+        drain, link == Topology.NONE ? null : FabricViews.describeLink(topology, link, null));
   }
 }

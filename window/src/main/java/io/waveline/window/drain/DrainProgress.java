@@ -127,7 +127,8 @@ public final class DrainProgress {
         addEarlierTraffic(observation);
       }
     } else if (state == State.RETURNED && observation.isFaultConfirmed()) {
-      changeState(State.STILL_FAULTY, "The link is still faulty. It has an alarm with new evidence.");
+      changeState(
+          State.STILL_FAULTY, "The link is still faulty. It has an alarm with new evidence.");
     } else if (state == State.RETURNED) {
       after = after.addTraffic(observation.traffic());
       createVerifier()

@@ -15,7 +15,10 @@ public record DrainTarget(
         topology.getDeviceName(device),
         topology.getSourceIfindex(2 * link),
         topology.getDeviceName(peer),
-        IntStream.of(device, peer).mapToObj(end -> topology.getDevice(end).region()).distinct().toList());
+        IntStream.of(device, peer)
+            .mapToObj(end -> topology.getDevice(end).region())
+            .distinct()
+            .toList());
   }
 
   /** Returns the link between the two devices that has the port, or else the id, or else none. */

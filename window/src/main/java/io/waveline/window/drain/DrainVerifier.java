@@ -54,7 +54,8 @@ final class DrainVerifier {
     this.isNamed = isNamed;
     Optional<Integer> clearestBand =
         IntStream.range(0, before.link().tails().size())
-            .filter(index -> computeExcess(index) > ERROR_COUNT * computeError(before.link(), index))
+            .filter(
+                index -> computeExcess(index) > ERROR_COUNT * computeError(before.link(), index))
             .boxed()
             .max(Comparator.comparingDouble(this::computeSignalToNoise));
     wasSlow = clearestBand.isPresent();
@@ -73,11 +74,17 @@ final class DrainVerifier {
     FlowCounts after = drained.sumCounts();
     if (!wasSlow) {
       return Optional.of(
-          !isNamed && isHealthy(before.link(), before.link().getExpectedRate(band), MAX_HEALTHY_EXCESS)
+          !isNamed
+                  && isHealthy(
+                      before.link(), before.link().getExpectedRate(band), MAX_HEALTHY_EXCESS)
               ? createOutcome(
-                  Result.NOT_HELPED, "The drain did not help, because the link's flows were not slow. Undo it.", after)
+                  Result.NOT_HELPED,
+                  "The drain did not help, because the link's flows were not slow. Undo it.",
+                  after)
               : createOutcome(
-                  Result.INCONCLUSIVE, "The link had too few slow flows before the drain to show a recovery.", after));
+                  Result.INCONCLUSIVE,
+                  "The link had too few slow flows before the drain to show a recovery.",
+                  after));
     }
     double highShare = boundRemainingShare(after, ERROR_COUNT);
     double lowShare = boundRemainingShare(after, -ERROR_COUNT);
@@ -87,23 +94,33 @@ final class DrainVerifier {
     }
     if (lowShare > MAX_IMPROVED_SHARE) {
       return Optional.of(
-          createOutcome(Result.NOT_HELPED, "The drain did not help, because the traffic is still slow. Undo it.", after));
+          createOutcome(
+              Result.NOT_HELPED,
+              "The drain did not help, because the traffic is still slow. Undo it.",
+              after));
     }
-    if ((lowShare > MAX_RECOVERED_SHARE && highShare < MAX_IMPROVED_SHARE) || (isLast && highShare < 1)) {
+    if ((lowShare > MAX_RECOVERED_SHARE && highShare < MAX_IMPROVED_SHARE)
+        || (isLast && highShare < 1)) {
       return Optional.of(
-          createOutcome(Result.IMPROVED, "The traffic improved, but the records show no full recovery.", after));
+          createOutcome(
+              Result.IMPROVED,
+              "The traffic improved, but the records show no full recovery.",
+              after));
     }
     return isLast
         ? Optional.of(
             createOutcome(
-                Result.INCONCLUSIVE, "The records are too few to tell whether the traffic recovered.", after))
+                Result.INCONCLUSIVE,
+                "The records are too few to tell whether the traffic recovered.",
+                after))
         : Optional.empty();
   }
 
   /** {@code isStillNamed} is whether an alarm or an advisory names the link now. */
   Optional<Conclusion> assessReturn(DrainTraffic returned, boolean isStillNamed) {
     FlowCounts link = returned.link();
-    double healthyRate = Math.max(before.link().getExpectedRate(band), returned.replacements().getSlowRate(band));
+    double healthyRate =
+        Math.max(before.link().getExpectedRate(band), returned.replacements().getSlowRate(band));
     double maxExcess = wasSlow ? MAX_RECOVERED_SHARE * computeExcess(band) : MAX_HEALTHY_EXCESS;
     String figures =
         " Since its return, %s were slow, against %s on healthy links."
@@ -120,7 +137,9 @@ final class DrainVerifier {
       return Optional.of(new Conclusion(State.VERIFIED, "The link is healthy." + figures));
     }
     return returned.windowCount() >= MAX_WINDOW_COUNT
-        ? Optional.of(new Conclusion(State.UNVERIFIED, "The records show neither a repair nor a fault." + figures))
+        ? Optional.of(
+            new Conclusion(
+                State.UNVERIFIED, "The records show neither a repair nor a fault." + figures))
         : Optional.empty();
   }
 
@@ -140,14 +159,17 @@ final class DrainVerifier {
                 + dilution * (after.getSlowRate(band) - earlierRate)
                 + errorCount
                     * StrictMath.hypot(
-                        dilution * afterError, (dilution - 1) * before.replacements().getRateError(band)));
+                        dilution * afterError,
+                        (dilution - 1) * before.replacements().getRateError(band)));
     // A high bound divides by a low estimate of the excess, and a low bound by a high one.
-    double excess = computeExcess(band) - Math.signum(errorCount) * before.link().getRateError(band);
+    double excess =
+        computeExcess(band) - Math.signum(errorCount) * before.link().getRateError(band);
     return (movedRate - before.link().getExpectedRate(band)) / excess;
   }
 
   private boolean isHealthy(FlowCounts counts, double healthyRate, double maxExcess) {
-    return counts.getSlowRate(band) + ERROR_COUNT * counts.getRateError(band) < healthyRate + maxExcess;
+    return counts.getSlowRate(band) + ERROR_COUNT * counts.getRateError(band)
+        < healthyRate + maxExcess;
   }
 
   /** Returns the flows of the link and its replacements over those of the link. */
@@ -160,15 +182,18 @@ final class DrainVerifier {
   }
 
   private double computeError(FlowCounts counts, int index) {
-    return StrictMath.hypot(counts.getRateError(index), RATE_DRIFT * before.link().getExpectedRate(index));
+    return StrictMath.hypot(
+        counts.getRateError(index), RATE_DRIFT * before.link().getExpectedRate(index));
   }
 
   /** The noise is that of the link, and that which healthy replacement links would add. */
   private double computeSignalToNoise(int index) {
     double rate = before.link().getExpectedRate(index);
     double healthyError =
-        StrictMath.hypot(Math.sqrt(rate / Math.max(1, before.sumCounts().recordCount())), RATE_DRIFT * rate);
-    return computeExcess(index) / StrictMath.hypot(before.link().getRateError(index), computeDilution() * healthyError);
+        StrictMath.hypot(
+            Math.sqrt(rate / Math.max(1, before.sumCounts().recordCount())), RATE_DRIFT * rate);
+    return computeExcess(index)
+        / StrictMath.hypot(before.link().getRateError(index), computeDilution() * healthyError);
   }
 
   private Outcome createOutcome(Result result, String conclusion, FlowCounts after) {
@@ -177,13 +202,20 @@ final class DrainVerifier {
         result == Result.NOT_HELPED,
         "%s Before, %s on the link were slow. Since, %s on the links that replace it were. %s is normal."
             .formatted(
-                conclusion, formatRate(before.link()), formatRate(after), formatPercent(before.link().getExpectedRate(band))),
+                conclusion,
+                formatRate(before.link()),
+                formatRate(after),
+                formatPercent(before.link().getExpectedRate(band))),
         before.link().toEvidence(band),
         after.toEvidence(band));
   }
 
   private String formatRate(FlowCounts counts) {
-    return String.format(Locale.ROOT, "%s of %,.0f records", formatPercent(counts.getSlowRate(band)), counts.recordCount());
+    return String.format(
+        Locale.ROOT,
+        "%s of %,.0f records",
+        formatPercent(counts.getSlowRate(band)),
+        counts.recordCount());
   }
 
   private static String formatPercent(double ratio) {

@@ -18,7 +18,9 @@ public record FlowCounts(double recordCount, List<Tail> tails) {
 
     public Tail addCounts(Tail other) {
       return new Tail(
-          slowCount + other.slowCount, expectedCount + other.expectedCount, variance + other.variance);
+          slowCount + other.slowCount,
+          expectedCount + other.expectedCount,
+          variance + other.variance);
     }
   }
 

@@ -1,9 +1,5 @@
 package io.waveline.cluster.pipeline.localizer;
 
-import io.waveline.window.drain.DrainObservation;
-import io.waveline.window.drain.DrainQuery;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.StepFailures;
@@ -20,6 +16,8 @@ import io.waveline.storage.segment.SegmentContent;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.drain.DrainQuery;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -30,6 +28,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the steps of frozen windows in order. Each starts from the checkpoint in memory as soon as

@@ -1,6 +1,5 @@
 package io.waveline.cluster.pipeline.localizer;
 
-import io.waveline.window.drain.DrainObservation;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.FrozenMessages;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
@@ -14,6 +13,7 @@ import io.waveline.detector.step.WindowResult;
 import io.waveline.storage.blob.BlobStore;
 import io.waveline.storage.segment.SegmentContent;
 import io.waveline.storage.segment.StoredSegment;
+import io.waveline.window.drain.DrainObservation;
 import io.waveline.window.verdict.Verdict;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -221,7 +221,9 @@ final class WindowCommit {
     services
         .stateLog()
         .propose(
-            drainObservations.isEmpty() ? commit : new Command.CommitWindowWithDrains(commit, drainObservations),
+            drainObservations.isEmpty()
+                ? commit
+                : new Command.CommitWindowWithDrains(commit, drainObservations),
             blobLease,
             result -> {
               if (result == CommandResult.UNKNOWN) {
