@@ -40,18 +40,21 @@ class Automation:
     def handle_notification(self, body: dict[str, Any]) -> None:
         for event in body.get("events", []):
             if event["type"] == "raised":
-                self.request_drain(event)
+                self.handle_alarm(event)
         for drain in body.get("drains", []):
             # A delayed repeat of a notification can be obsolete, so the present state decides.
             self.apply_state(json.loads(self.call_api(f"drains/{drain['id']}")))
 
-    def request_drain(self, alarm: dict[str, Any]) -> None:
+    def handle_alarm(self, alarm: dict[str, Any]) -> None:
         open_alarms = map(json.loads, self.call_api("alarms/open").splitlines())
         if any(other["offset"] == alarm["offset"] for other in open_alarms):
             # With this id, a repeated event gets no second grant.
-            request = {"id": f"alarm-{alarm['offset']}", "link": alarm["link"], "reason": "alarm"}
-            response = json.loads(self.call_api("drains", request))
-            logging.info("%s: %s", alarm["link"], response.get("error", "granted"))
+            self.request_drain(f"alarm-{alarm['offset']}", alarm["link"], "alarm")
+
+    def request_drain(self, drain_id: str, link: str, reason: str) -> None:
+        request = {"id": drain_id, "link": link, "reason": reason}
+        response = json.loads(self.call_api("drains", request))
+        logging.info("%s: %s", link, response.get("error", "granted"))
 
     def apply_state(self, drain: dict[str, Any]) -> None:
         outcome = drain.get("outcome", {})
@@ -62,6 +65,9 @@ class Automation:
         elif drain["state"] == "drained" and outcome.get("undo_advised"):
             logging.info("%s: %s", drain["link"], outcome["summary"])
             run_command(self.options.undrain_command, drain)
+        elif drain["state"] == "still_faulty" and not outcome.get("undo_advised"):
+            # The request for an alarm that was raised while this drain was open has been refused.
+            self.request_drain(f"still-faulty-{drain['offset']}", drain["link"], "still faulty")
 
     def call_api(self, path: str, body: dict[str, str] | None = None) -> str:
         """Tries the analyzers in turn, and returns the body of a success or of a refusal."""

@@ -14,12 +14,10 @@ import io.waveline.window.drain.DrainTraffic;
 import io.waveline.window.verdict.LinkExplanation;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 
 /** Observes the open drains in a concluded window. It changes nothing of the detector's state. */
 final class DrainObserver {
@@ -51,12 +49,13 @@ final class DrainObserver {
 
   List<DrainObservation> observeDrains(List<DrainQuery> queries) {
     int[] links = queries.stream().mapToInt(query -> query.target().findLink(topology)).toArray();
-    BitSet reservedLinks = new BitSet();
+    ReservedLinks reservedLinks =
+        new ReservedLinks(routing, annotator.getLoads(), this::isUnavailable);
     Optional<Safety> objection = Optional.empty();
     for (int index = 0; index < links.length; index++) {
       DrainQuery query = queries.get(index);
       if (!query.isPending() && links[index] != Topology.NONE) {
-        reservedLinks.set(links[index]);
+        reservedLinks.reserveLink(links[index]);
       } else if (!query.isPending()) {
         objection =
             Optional.of(
@@ -68,7 +67,7 @@ final class DrainObserver {
     }
 
     DrainTrafficCounter counter =
-        new DrainTrafficCounter(observation, lifecycle.listEvidence(), links);
+        new DrainTrafficCounter(observation, lifecycle.listEvidence(), annotator::isNamed, links);
     List<DrainObservation> observations = new ArrayList<>();
     for (int index = 0; index < links.length; index++) {
       DrainQuery query = queries.get(index);
@@ -80,17 +79,12 @@ final class DrainObserver {
       Safety safety =
           query.isPending() ? objection.orElseGet(() -> assessSafety(link, reservedLinks)) : null;
       if (safety != null && safety.isSafe()) {
-        reservedLinks.set(link);
+        reservedLinks.reserveLink(link);
       }
       List<String> ignoredLinks =
           Objects.requireNonNullElseGet(
               query.ignoredLinks(),
-              () ->
-                  counter
-                      .listReplacements(link)
-                      .filter(annotator::isNamed)
-                      .mapToObj(topology::getLinkId)
-                      .toList());
+              () -> counter.listKnownFaults(link).mapToObj(topology::getLinkId).toList());
       observations.add(
           new DrainObservation(
               query.id(),
@@ -115,29 +109,19 @@ final class DrainObserver {
         query.isPending() ? new Safety(false, "The link is no longer in the inventory.") : null);
   }
 
-  private Safety assessSafety(int link, BitSet reservedLinks) {
-    if (reservedLinks.get(link)) {
-      return new Safety(false, "Another drain of this cable is open.");
-    }
-    IntPredicate isUnavailable =
-        other ->
-            reservedLinks.get(other)
-                || annotator.isImpaired(other)
-                || !routing.isRouted(2 * other)
-                || !routing.isRouted(2 * other + 1)
-                || (topology.isRedundantLink(other)
-                    && observeCable(other) == Service.OUT_OF_SERVICE);
-    DrainSafety.Advice advice =
-        new DrainSafety(routing, link, isUnavailable).assessLoad(annotator.getLoads());
-    if (!advice.isSafe()) {
-      return new Safety(
-          false,
-          advice.reason() + (reservedLinks.isEmpty() ? "" : " The open drains are counted."));
-    }
+  private Safety assessSafety(int link, ReservedLinks reservedLinks) {
+    DrainSafety.Advice advice = reservedLinks.assessDrain(link);
     return findPublishedObjection(topology.getLinkId(link))
-        .or(() -> UpDownPaths.describeLostPath(routing, link, isUnavailable))
+        .filter(_ -> advice.isSafe())
         .map(reason -> new Safety(false, reason))
-        .orElse(new Safety(true, advice.reason()));
+        .orElse(new Safety(advice.isSafe(), advice.reason()));
+  }
+
+  private boolean isUnavailable(int link) {
+    return annotator.isImpaired(link)
+        || !routing.isRouted(2 * link)
+        || !routing.isRouted(2 * link + 1)
+        || (topology.isRedundantLink(link) && observeCable(link) == Service.OUT_OF_SERVICE);
   }
 
   private Optional<String> findPublishedObjection(String linkId) {

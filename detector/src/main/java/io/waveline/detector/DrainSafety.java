@@ -3,6 +3,8 @@ package io.waveline.detector;
 import io.waveline.detector.scoring.LinkSpeeds;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
@@ -37,13 +39,27 @@ public final class DrainSafety {
   /**
    * The utilization of each directed link, in the latest window and in its baseline, and the links
    * whose slow flows the detector attributes to load. {@code isKnown} is false for a link whose
-   * load the records do not give.
+   * load the records do not give. {@code isReserved} selects the links with a granted drain, which
+   * may still be in the routes.
    */
   public record Loads(
       IntToDoubleFunction latest,
       IntToDoubleFunction baseline,
       IntPredicate isCongested,
-      IntPredicate isKnown) {
+      IntPredicate isKnown,
+      IntPredicate isReserved) {
+    public Loads(
+        IntToDoubleFunction latest,
+        IntToDoubleFunction baseline,
+        IntPredicate isCongested,
+        IntPredicate isKnown) {
+      this(latest, baseline, isCongested, isKnown, _ -> false);
+    }
+
+    double getCapacityGbps(Topology topology, int[] group) {
+      return sumRatesGbps(topology, member -> isReserved.test(member >> 1) ? 0 : 1, group);
+    }
+
     double getTotalGbps(Topology topology, int directedLink) {
       return Math.max(latest.applyAsDouble(directedLink), baseline.applyAsDouble(directedLink))
           * LinkSpeeds.getSpeedGbps(topology, directedLink >> 1);
@@ -111,6 +127,16 @@ public final class DrainSafety {
 
   public Advice assessLoad(Loads loads) {
     return assessRoutes().orElseGet(() -> assessCapacity(loads));
+  }
+
+  /**
+   * Adds the traffic that the drain moves to links beyond its own ECMP groups, by directed link.
+   * The totals of those groups do not change.
+   */
+  void addMovedTraffic(Loads loads, Int2DoubleMap addedGbpsByLink) {
+    for (int direction = 0; direction < 2 && !hasRemainingSibling(); direction++) {
+      followTraffic(loads, direction, Double.POSITIVE_INFINITY, addedGbpsByLink);
+    }
   }
 
   private IntStream listNeighbors(int device) {
@@ -209,12 +235,17 @@ public final class DrainSafety {
         .distinct();
   }
 
+  private Optional<Advice> findUpperOverload(Loads loads, int direction) {
+    return followTraffic(loads, direction, MAX_UTILIZATION, new Int2DoubleOpenHashMap());
+  }
+
   /**
    * Follows the traffic of {@code direction}, 0 for upward, from the link's siblings through the
    * tiers above and down again. Its destinations are not known, so all of it is assumed to reach
-   * the top.
+   * the top. Stops at the first load above {@code maxUtilization}, and returns it.
    */
-  private Optional<Advice> findUpperOverload(Loads loads, int direction) {
+  private Optional<Advice> followTraffic(
+      Loads loads, int direction, double maxUtilization, Int2DoubleMap addedGbpsByLink) {
     int lowerSwitch = topology.getSourceDevice(2 * link);
     int[] siblings = listUplinks(routing, lowerSwitch, direction);
     if (Arrays.stream(siblings).noneMatch(sibling -> sibling >> 1 == link)) {
@@ -234,8 +265,8 @@ public final class DrainSafety {
       }
       double utilization =
           (loads.getTotalGbps(topology, uplinks) + added.getValue())
-              / sumRatesGbps(topology, _ -> 1, uplinks);
-      if (added.getValue() > MIN_ADDED_GBPS && utilization > MAX_UTILIZATION) {
+              / loads.getCapacityGbps(topology, uplinks);
+      if (added.getValue() > MIN_ADDED_GBPS && utilization > maxUtilization) {
         return Optional.of(
             new Advice(
                 false,
@@ -245,10 +276,14 @@ public final class DrainSafety {
                         formatPercent(utilization),
                         formatPercent(MAX_UTILIZATION))));
       }
+      for (int uplink : uplinks) {
+        addedGbpsByLink.mergeDouble(
+            uplink, Math.max(0, added.getValue()) / uplinks.length, Double::sum);
+      }
       divideTraffic(added.getValue(), uplinks, addedGbpsBySwitch);
     }
     return farEnd
-        .findOverload(MAX_UTILIZATION)
+        .findOverload(maxUtilization, addedGbpsByLink)
         .map(
             overload ->
                 new Advice(
@@ -350,7 +385,8 @@ public final class DrainSafety {
     return maxUtilization;
   }
 
-  static double sumRatesGbps(Topology topology, IntToDoubleFunction utilization, int[] group) {
+  private static double sumRatesGbps(
+      Topology topology, IntToDoubleFunction utilization, int[] group) {
     double sum = 0;
     IntSet countedMembers = new IntOpenHashSet(group.length);
     for (int member : group) {

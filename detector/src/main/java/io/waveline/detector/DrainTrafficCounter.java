@@ -22,18 +22,28 @@ import java.util.stream.IntStream;
 /**
  * Counts one window's flows on drained links and on their replacements.
  *
- * <p>{@link LinkCounts} omit the slow flows that cross an established cause elsewhere. They are
- * added here, or the drain of a wrong link would seem to help as soon as the right one is named.
+ * <p>The slow flows of another fault must count alike before and after the drain, but {@link
+ * LinkCounts} omit them only while that fault is masked. Those of a fault that was known at the
+ * request are therefore always left out. Those of any other are always counted, or the drain of a
+ * wrong link would seem to help as soon as the right one is named.
  */
 final class DrainTrafficCounter {
-  private record MaskedOutlier(int cause, int band, double count, double scale) {}
+  /** {@code isOmitted} is whether the link's counts lack it. */
+  private record ForeignOutlier(
+      int cause, int band, double count, double scale, boolean isOmitted) {}
 
   private final Observation observation;
   private final Topology topology;
-  private final Map<Integer, List<MaskedOutlier>> maskedOutliersByLink = new HashMap<>();
+  private final IntPredicate isNamed;
+  private final Map<Integer, List<ForeignOutlier>> foreignOutliersByLink = new HashMap<>();
 
   /** {@code links} are those that will be counted, or {@link Topology#NONE}. */
-  DrainTrafficCounter(Observation observation, Collection<WindowEvidence> candidates, int[] links) {
+  DrainTrafficCounter(
+      Observation observation,
+      Collection<WindowEvidence> candidates,
+      IntPredicate isNamed,
+      int[] links) {
+    this.isNamed = isNamed;
     this.observation = observation;
     topology = observation.getTopology();
     BitSet countedLinks = new BitSet();
@@ -41,18 +51,36 @@ final class DrainTrafficCounter {
         .filter(link -> link != Topology.NONE)
         .flatMap(link -> IntStream.concat(IntStream.of(link), listReplacements(link)))
         .forEach(countedLinks::set);
-    BitSet causes = (BitSet) observation.maskedLinks().clone();
-    causes.andNot(observation.model().findSlowHostLinks());
+    BitSet maskedCauses = (BitSet) observation.maskedLinks().clone();
+    maskedCauses.andNot(observation.model().findSlowHostLinks());
     for (WindowEvidence evidence : candidates) {
-      if (causes.get(evidence.link)) {
-        evidence.crossings.forEach(
-            flow -> addMaskedOutlier(flow.record, evidence, causes, countedLinks));
+      boolean isMasked = maskedCauses.get(evidence.link);
+      if (isMasked || isNamed.test(evidence.link)) {
+        IntPredicate isCause = isMasked ? maskedCauses::get : isNamed;
+        evidence.crossings.stream()
+            .distinct()
+            .map(flow -> flow.record)
+            .filter(flow -> flow.isMasked() == isMasked)
+            .forEach(flow -> addForeignOutlier(flow, evidence, isCause, countedLinks));
       }
     }
   }
 
+  /** Returns the named replacements, and the other faults that slow flows of these links. */
+  IntStream listKnownFaults(int link) {
+    IntStream causes =
+        IntStream.concat(IntStream.of(link), listReplacements(link))
+            .flatMap(
+                counted ->
+                    foreignOutliersByLink.getOrDefault(counted, List.of()).stream()
+                        .mapToInt(ForeignOutlier::cause));
+    return IntStream.concat(listReplacements(link).filter(isNamed), causes)
+        .filter(fault -> fault != link)
+        .distinct();
+  }
+
   /** Returns the other links from the lower end of {@code link} to the tier of its upper end. */
-  IntStream listReplacements(int link) {
+  private IntStream listReplacements(int link) {
     int device = topology.getSourceDevice(2 * link);
     int tier = topology.getTier(topology.getTargetDevice(2 * link));
     return IntStream.range(0, topology.getPortCount(device))
@@ -78,30 +106,37 @@ final class DrainTrafficCounter {
         1);
   }
 
-  private void addMaskedOutlier(
-      OutlierFlow flow, WindowEvidence cause, BitSet causes, BitSet countedLinks) {
+  private void addForeignOutlier(
+      OutlierFlow flow, WindowEvidence cause, IntPredicate isCause, BitSet countedLinks) {
     int[] hops = flow.hops();
     for (int index = 0; index < hops.length; index++) {
       int link = hops[index] / LinkCounts.CHANNEL_COUNT;
       if (!countedLinks.get(link)
           || hops[index] % LinkCounts.CHANNEL_COUNT >= 2
           || observation.maskedLinks().get(link)
-          || !flow.isMasked()
+          || (!flow.isMasked() && isNamed.test(link))
           || flow.hash() >= cause.fractions[flow.getBand()] * OutlierFlow.HASH_RANGE) {
         continue;
       }
       long causeCount =
           Arrays.stream(hops)
               .map(hop -> hop / LinkCounts.CHANNEL_COUNT)
-              .filter(causes::get)
+              .filter(isCause)
               .distinct()
               .count();
       double scale = 1 / cause.fractions[flow.getBand()];
       double count =
           scale * flow.weights()[index] / LinkRows.FULL_WEIGHT / (double) Math.max(1, causeCount);
-      maskedOutliersByLink
+      if (!flow.isMasked()) {
+        count *=
+            IntStream.range(0, LinkCounts.CHANNEL_COUNT)
+                .mapToDouble(channel -> flow.getCrossingProbability(cause.link, channel))
+                .max()
+                .orElseThrow();
+      }
+      foreignOutliersByLink
           .computeIfAbsent(link, _ -> new ArrayList<>())
-          .add(new MaskedOutlier(cause.link, flow.getBand(), count, scale));
+          .add(new ForeignOutlier(cause.link, flow.getBand(), count, scale, flow.isMasked()));
     }
   }
 
@@ -119,12 +154,14 @@ final class DrainTrafficCounter {
         tail =
             tail.addCounts(new FlowCounts.Tail(slowCount, expectedCount, dispersion * slowCount));
       }
-      for (MaskedOutlier outlier : maskedOutliersByLink.getOrDefault(link, List.of())) {
-        if (outlier.band == band && isCauseCounted.test(outlier.cause)) {
+      for (ForeignOutlier outlier : foreignOutliersByLink.getOrDefault(link, List.of())) {
+        if (outlier.band == band && isCauseCounted.test(outlier.cause) == outlier.isOmitted) {
+          double change =
+              outlier.isOmitted ? outlier.count : -Math.min(outlier.count, tail.slowCount());
+          double samplingVariance = (outlier.scale - 1) * outlier.count;
           tail =
               tail.addCounts(
-                  new FlowCounts.Tail(
-                      outlier.count, 0, dispersion * outlier.scale * outlier.count));
+                  new FlowCounts.Tail(change, 0, dispersion * (change + samplingVariance)));
         }
       }
       tails.addFirst(tail);

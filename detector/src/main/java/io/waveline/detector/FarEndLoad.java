@@ -3,6 +3,7 @@ package io.waveline.detector;
 import io.waveline.detector.scoring.LinkSpeeds;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -60,8 +61,11 @@ final class FarEndLoad {
     addedGbpsBySwitch.put(device, addedGbps);
   }
 
-  /** Follows the last {@link #addUpperSwitch}, once. */
-  Optional<Overload> findOverload(double maxUtilization) {
+  /**
+   * Follows the last {@link #addUpperSwitch}, once. Adds the traffic that each directed link gains
+   * to {@code addedGbpsByLink}.
+   */
+  Optional<Overload> findOverload(double maxUtilization, Int2DoubleMap addedGbpsByLink) {
     while (!addedGbpsBySwitch.isEmpty()) {
       Map.Entry<Integer, Double> added = addedGbpsBySwitch.pollFirstEntry();
       int[] downlinks =
@@ -74,6 +78,7 @@ final class FarEndLoad {
       for (int index = 0; totalGbps > 0 && index < downlinks.length; index++) {
         int link = downlinks[index] >> 1;
         double addedGbps = added.getValue() * ratesGbps[index] / totalGbps;
+        addedGbpsByLink.mergeDouble(downlinks[index], Math.max(0, addedGbps), Double::sum);
         double utilization = addedGbps > minGbps ? projectUtilization(link, addedGbps) : 0;
         if (utilization > maxUtilization) {
           return Optional.of(new Overload(link, utilization));
@@ -104,8 +109,7 @@ final class FarEndLoad {
         DrainSafety.listUplinks(routing, topology.getSourceDevice(2 * link), direction ^ 1);
     return (uplinks.length == 0
             ? 0
-            : loads.getTotalGbps(topology, uplinks)
-                / DrainSafety.sumRatesGbps(topology, _ -> 1, uplinks))
+            : loads.getTotalGbps(topology, uplinks) / loads.getCapacityGbps(topology, uplinks))
         + addedGbps / LinkSpeeds.getSpeedGbps(topology, link);
   }
 }

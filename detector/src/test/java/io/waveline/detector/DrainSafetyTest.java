@@ -148,30 +148,11 @@ class DrainSafetyTest {
   @CsvSource({"0.6, true, about 40% load", "0.75, false, uplinks of s1 could reach 85% load"})
   void addsTheMovedTrafficToTheTiersAbove(
       double upperUtilization, boolean expectedSafe, String expectedReason) {
-    TopologyBuilder builder =
-        buildLeafSpine(4)
-            .addDevice(createSwitch("core"))
-            .addDevice(createSwitch("s4"))
-            .addDevice(createSwitch("r2"))
-            .addDevice(Device.ofHost("h2", "", IpAddress.parse("10.0.2.1")))
-            .addLink(new Link("h2", "h2", 1, "r2", 100, 25))
-            .addLink(new Link("r2-s4", "r2", 1, "s4", 1, 100));
-    for (int spine = 0; spine <= 4; spine++) {
-      builder.addLink(new Link("core" + spine, "s" + spine, 50, "core", spine, 100));
-    }
-    Topology topology = builder.build();
+    Topology topology = buildThreeTiers(1);
 
     DrainSafety.Advice advice =
         new DrainSafety(createRouting(topology), topology.findLink("r0-s0"), _ -> false)
-            .assessLoad(
-                new DrainSafety.Loads(
-                    directedLink ->
-                        topology.getLinkId(directedLink >> 1).startsWith("core")
-                            ? upperUtilization
-                            : 0.3,
-                    _ -> 0,
-                    _ -> false,
-                    _ -> true));
+            .assessLoad(createLoads(topology, upperUtilization));
 
     assertThat(advice.reason()).contains(expectedReason);
     assertThat(advice.isSafe()).isEqualTo(expectedSafe);
@@ -267,6 +248,71 @@ class DrainSafetyTest {
                   .isSafe())
           .isEqualTo(expectedSafe);
     }
+  }
+
+  /** Each drain alone adds 10 Gbit/s to the uplink of s1. */
+  @ParameterizedTest
+  @CsvSource({"0.55, true", "0.65, false"})
+  void addsTheTrafficOfAGrantedDrainThatIsNotYetExecuted(
+      double upperUtilization, boolean expectedSafe) {
+    Topology topology = buildThreeTiers(1);
+    ReservedLinks reservedLinks =
+        new ReservedLinks(
+            createRouting(topology), createLoads(topology, upperUtilization), _ -> false);
+    assertThat(reservedLinks.assessDrain(topology.findLink("r0-s0")).isSafe()).isTrue();
+
+    reservedLinks.reserveLink(topology.findLink("r1-s0"));
+
+    DrainSafety.Advice advice = reservedLinks.assessDrain(topology.findLink("r0-s0"));
+    assertThat(advice.isSafe()).as(advice.reason()).isEqualTo(expectedSafe);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"r0-s0, core1-0", "core1-0, r0-s0"})
+  void refusesDrainsOfTwoTiersThatAreOnlySafeAlone(String grantedLink, String link) {
+    Topology topology = buildThreeTiers(3);
+    ReservedLinks reservedLinks =
+        new ReservedLinks(createRouting(topology), createLoads(topology, 0.52), _ -> false);
+    assertThat(reservedLinks.assessDrain(topology.findLink(link)).isSafe()).isTrue();
+
+    reservedLinks.reserveLink(topology.findLink(grantedLink));
+
+    DrainSafety.Advice advice = reservedLinks.assessDrain(topology.findLink(link));
+    assertThat(advice.reason()).contains("83% load", "The open drains are counted.");
+    assertThat(advice.isSafe()).isFalse();
+  }
+
+  private static Topology buildThreeTiers(int coreLinkCount) {
+    TopologyBuilder builder =
+        buildLeafSpine(4)
+            .addDevice(createSwitch("core"))
+            .addDevice(createSwitch("s4"))
+            .addDevice(createSwitch("r2"))
+            .addDevice(Device.ofHost("h2", "", IpAddress.parse("10.0.2.1")))
+            .addLink(new Link("h2", "h2", 1, "r2", 100, 25))
+            .addLink(new Link("r2-s4", "r2", 1, "s4", 1, 100));
+    for (int spine = 0; spine <= 4; spine++) {
+      for (int cable = 0; cable < coreLinkCount; cable++) {
+        builder.addLink(
+            new Link(
+                "core" + spine + "-" + cable,
+                "s" + spine,
+                50 + cable,
+                "core",
+                10 * spine + cable,
+                100));
+      }
+    }
+    return builder.build();
+  }
+
+  private static DrainSafety.Loads createLoads(Topology topology, double upperUtilization) {
+    return new DrainSafety.Loads(
+        directedLink ->
+            topology.getLinkId(directedLink >> 1).startsWith("core") ? upperUtilization : 0.3,
+        _ -> 0,
+        _ -> false,
+        _ -> true);
   }
 
   private static RoutingView createLeafSpine(int spineCount) {

@@ -78,7 +78,7 @@ final class RedundantFabric {
 
   private final int leavesPerRack;
   private final Random random = new Random(11);
-  private final StreamedWindows streamedWindows = new StreamedWindows();
+  final StreamedWindows streamedWindows = new StreamedWindows();
   private final RoutingHistory history = new RoutingHistory();
   private final long[] sequences = new long[2 * RACK_COUNT];
   byte[] checkpoint = {};
@@ -327,7 +327,7 @@ final class RedundantFabric {
     return host / HOSTS_PER_RACK * leavesPerRack + cable % leavesPerRack;
   }
 
-  private Topology createTopology() {
+  Topology createTopology() {
     TopologyBuilder builder = new TopologyBuilder();
     for (int spine = 0; spine < SPINE_COUNT; spine++) {
       builder.addDevice(

@@ -13,9 +13,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
 
 /** Runs steps as a cluster does: batches, models and routes arrive in a random order. */
 final class StreamedWindows {
+  /** Gets the localizer of each finished step. */
+  Consumer<Localizer> stepListener = _ -> {};
+
   private final Random random = new Random(9);
 
   /** The workers of the second pool retain no record, and so scan their messages twice. */
@@ -60,6 +64,7 @@ final class StreamedWindows {
       localizer.accept(
           workers.stream().map(worker -> worker.answer(localizer.getQuery())).toList());
     }
+    stepListener.accept(localizer);
     return localizer.getResult();
   }
 

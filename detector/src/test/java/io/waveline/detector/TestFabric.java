@@ -134,7 +134,7 @@ final class TestFabric {
 
   final Random random = new Random(7);
   private final Random deliveryRandom = new Random(8);
-  private final StreamedWindows streamedWindows = new StreamedWindows();
+  final StreamedWindows streamedWindows = new StreamedWindows();
   private final RoutingHistory history = new RoutingHistory();
   private final List<RouteUpdate> pendingRoutes = new ArrayList<>();
   private final int[][] spinesByRack = new int[RACK_COUNT][];
@@ -479,7 +479,7 @@ final class TestFabric {
             IntStream.of(spinesByRack[rack]).map(spine -> FIRST_UPLINK_IFINDEX + spine).toArray()));
   }
 
-  private Topology createTopology() {
+  Topology createTopology() {
     TopologyBuilder builder = new TopologyBuilder();
     for (int spine = 0; spine < SPINE_COUNT; spine++) {
       builder.addDevice(

@@ -424,7 +424,7 @@ class FeedDeliveryTest {
     }
   }
 
-  private static HttpServer startRecordingServer(List<JsonNode> bodies) throws IOException {
+  static HttpServer startRecordingServer(List<JsonNode> bodies) throws IOException {
     HttpServer server =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

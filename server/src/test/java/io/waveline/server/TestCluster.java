@@ -15,6 +15,7 @@ import io.waveline.server.node.NodeServer;
 import io.waveline.storage.segment.SegmentId;
 import io.waveline.storage.segment.SegmentKind;
 import io.waveline.storage.segment.StoredSegment;
+import io.waveline.window.drain.DrainObservation;
 import io.waveline.window.verdict.AdvisoryCause;
 import io.waveline.window.verdict.AdvisoryChange;
 import io.waveline.window.verdict.AdvisoryReason;
@@ -84,6 +85,9 @@ public final class TestCluster implements AutoCloseable {
 
   /** The error of the clock that gives windows their {@code published_ms}. */
   long publisherClockOffsetMs;
+
+  /** What the following windows show of the open drains. */
+  List<DrainObservation> drainObservations = List.of();
 
   private final Path configFile;
   private final List<Integer> ports;
@@ -277,7 +281,7 @@ public final class TestCluster implements AutoCloseable {
         () ->
             node.commit(
                 (analyzer, callback) -> {
-                  Command commit =
+                  Command.CommitWindow window =
                       new Command.CommitWindow(
                           analyzer.getState().getAttempt(),
                           line,
@@ -287,6 +291,7 @@ public final class TestCluster implements AutoCloseable {
                           ContentHash.of(verdict),
                           ContentHash.of(manifest),
                           System.currentTimeMillis() + publisherClockOffsetMs);
+                  Command commit = new Command.CommitWindowWithDrains(window, drainObservations);
                   analyzer
                       .getBlobs()
                       .replicate(

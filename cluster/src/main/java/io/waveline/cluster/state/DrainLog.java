@@ -10,11 +10,14 @@ import io.waveline.window.drain.DrainQuery;
 import io.waveline.window.drain.DrainRequest;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -153,8 +156,15 @@ public final class DrainLog implements SnapshotPart {
                         .formatted(DECISION_TIMEOUT_MS / 1000),
                     publishedMs));
 
-    // The localizer may have read its queries before the previous window granted one of them.
-    boolean countsAllGrants = true;
+    // The localizer may have read its queries before the previous window granted one of them. It
+    // counts that drain only if it is safe again, and only in the assessments of later requests.
+    Set<String> uncountedIds =
+        filterDrains(state -> state.isOpen() && state != State.PENDING)
+            .map(drain -> drain.getRequest().id())
+            .collect(Collectors.toCollection(HashSet::new));
+    observations.stream()
+        .filter(observation -> observation.safety() == null)
+        .forEach(observation -> uncountedIds.remove(observation.id()));
     for (DrainObservation observation : observations) {
       DrainProgress drain = drainById.get(observation.id());
       DrainObservation.Safety safety = observation.safety();
@@ -162,13 +172,15 @@ public final class DrainLog implements SnapshotPart {
         continue;
       }
       if (drain.getState() != State.PENDING) {
-        countsAllGrants &= safety == null || safety.isSafe();
+        if (safety != null && safety.isSafe()) {
+          uncountedIds.remove(observation.id());
+        }
         if (drain.advanceWindow(observation, Math.min(endMs, publishedMs))) {
           drain.markChanged(++lastOffset, publishedMs);
         }
       } else if (safety != null && !safety.isSafe()) {
         endDrain(drain, State.REFUSED, safety.reason(), publishedMs);
-      } else if (safety != null && !drain.measureWindow(observation) && countsAllGrants) {
+      } else if (safety != null && !drain.measureWindow(observation) && uncountedIds.isEmpty()) {
         grantWithinBudget(drain, safety.reason(), endMs, publishedMs);
       }
     }

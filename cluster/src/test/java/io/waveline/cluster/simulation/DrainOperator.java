@@ -13,14 +13,14 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Requests drains of all uplinks of a rack through random analyzers, and checks the grants that any
- * analyzer has shown. No link is drained and no grant expires within a run, so all are concurrent.
+ * Requests several drains at once through random analyzers, and checks the grants that they show.
  */
 final class DrainOperator {
   /** These racks could spare more uplinks than the default budget allows. */
-  private static final int RACK_COUNT = 3;
+  private static final int RACK_COUNT = 6;
 
   private static final Topology TOPOLOGY = new LeafSpineFabric(RACK_COUNT).createTopology(0);
   private static final int MAX_ATTEMPT_COUNT = 8;
@@ -33,12 +33,19 @@ final class DrainOperator {
     this.cluster = cluster;
   }
 
+  /** Safety limits the drains of one rack's uplinks, and the budget those of one spine's links. */
   boolean requestDrains() {
     RandomGenerator random = cluster.simulation.getRandom();
     int rack = random.nextInt(RACK_COUNT);
-    for (int spine = 0; spine < LeafSpineFabric.SPINE_COUNT; spine++) {
-      DrainTarget target =
-          DrainTarget.of(TOPOLOGY, TOPOLOGY.findLink(LeafSpineFabric.getUplinkId(rack, spine)));
+    int spine = random.nextInt(LeafSpineFabric.SPINE_COUNT);
+    Stream<String> links =
+        random.nextBoolean()
+            ? IntStream.range(0, LeafSpineFabric.SPINE_COUNT)
+                .mapToObj(other -> LeafSpineFabric.getUplinkId(rack, other))
+            : IntStream.range(0, RACK_COUNT)
+                .mapToObj(other -> LeafSpineFabric.getUplinkId(other, spine));
+    for (String link : links.toList()) {
+      DrainTarget target = DrainTarget.of(TOPOLOGY, TOPOLOGY.findLink(link));
       scheduleAttempt(
           new DrainRequest("D" + ++requestCount, target, "test", cluster.getTimeMs()), 0);
     }
@@ -60,7 +67,7 @@ final class DrainOperator {
           grant,
           drains);
     }
-    drains.forEach(this::recordDrain);
+    checkDrains(drains);
   }
 
   /** A client repeats its request until it has a decision. */
@@ -78,8 +85,7 @@ final class DrainOperator {
                     new Command.RequestDrain(request),
                     result -> {
                       if (result == CommandResult.ACCEPTED) {
-                        recordDrain(
-                            analyzer.getState().getDrains().findDrain(request.id()).orElseThrow());
+                        checkDrains(analyzer.getState().getDrains().listDrains(0));
                       }
                     });
           }
@@ -89,14 +95,20 @@ final class DrainOperator {
         });
   }
 
-  private void recordDrain(Drain drain) {
-    if (drain.grantedMs() == null || grantById.putIfAbsent(drain.id(), drain) != null) {
-      return;
+  private void checkDrains(List<Drain> drains) {
+    List<Drain> grants = drains.stream().filter(drain -> drain.grantedMs() != null).toList();
+    for (Drain grant : grants) {
+      if (grantById.putIfAbsent(grant.id(), grant) == null) {
+        cluster.trace("a drain of " + grant.link() + " was granted");
+      }
     }
-    cluster.trace("a drain of " + drain.link() + " was granted");
-    List<String> links = grantById.values().stream().map(Drain::link).toList();
+    // A run is shorter than the budget's hour.
     Invariant.DRAINS_STAY_WITHIN_BUDGET.require(
-        links.size() <= DrainBudget.DEFAULT.grantsPerHour(), "%s were granted", links);
+        grantById.size() <= DrainBudget.DEFAULT.grantsPerHour(),
+        "%s were granted",
+        grantById.keySet());
+    List<String> links =
+        grants.stream().filter(grant -> grant.state().isOpen()).map(Drain::link).toList();
     for (int first = 0; first < RACK_COUNT; first++) {
       for (int second = 0; second < RACK_COUNT; second++) {
         Invariant.DRAINS_ARE_SAFE_TOGETHER.require(

@@ -55,7 +55,7 @@ enum FaultKind {
   PARTIAL_UPGRADE,
   /** Not a fault: an operator starts a maintenance, and may end it early. */
   MAINTENANCE,
-  /** Not a fault: several clients ask to drain the uplinks of one rack. */
+  /** Not a fault: several clients ask to drain the links of one switch. */
   DRAIN_REQUESTS,
   /** Not a fault: an operator supersedes the open alarm. */
   OPERATOR_SUPERSEDE

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isNamed whether an alarm or an advisory names the link
  * @param isFaultConfirmed whether the window raises or confirms an alarm of the link
- * @param ignoredLinks the replacement links that were impaired at the request, and are not counted
+ * @param ignoredLinks the other faults that were known at the request, whose flows are not counted
  * @param safety present if the query was pending. It counts every granted drain, and every earlier
  *     pending one that this window found safe
  */

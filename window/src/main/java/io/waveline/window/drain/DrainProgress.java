@@ -84,10 +84,9 @@ public final class DrainProgress {
   public boolean measureWindow(DrainObservation observation) {
     ignoredLinks = Objects.requireNonNullElse(ignoredLinks, observation.ignoredLinks());
     addEarlierTraffic(observation);
-    return wasNamed
-        && observation.traffic().link().recordCount() > 0
+    return observation.traffic().link().recordCount() > 0
         && before.windowCount() < MAX_PENDING_WINDOW_COUNT
-        && !createVerifier().hasPreciseExcess();
+        && !createVerifier().hasPreciseEstimate();
   }
 
   /**

@@ -41,6 +41,9 @@ final class DrainVerifier {
   /** The band that is reported if none has an excess. Milder outliers are common on any link. */
   private static final int DEFAULT_BAND = 1;
 
+  private static final String STILL_SLOW_CONCLUSION =
+      "The drain did not help, because the traffic is still slow. Undo it.";
+
   record Conclusion(State state, String detail) {}
 
   private final DrainTraffic before;
@@ -63,8 +66,13 @@ final class DrainVerifier {
   }
 
   /** Returns whether further windows before the drain would hardly improve the tests. */
-  boolean hasPreciseExcess() {
-    return wasSlow && computeSignalToNoise(band) >= ERROR_COUNT / MAX_IMPROVED_SHARE;
+  boolean hasPreciseEstimate() {
+    return wasSlow ? computeSignalToNoise(band) >= ERROR_COUNT / MAX_IMPROVED_SHARE : wasHealthy();
+  }
+
+  private boolean wasHealthy() {
+    return !isNamed
+        && isHealthy(before.link(), before.link().getExpectedRate(band), MAX_HEALTHY_EXCESS);
   }
 
   Optional<Outcome> assessDrain(DrainTraffic drained) {
@@ -73,18 +81,7 @@ final class DrainVerifier {
     }
     FlowCounts after = drained.sumCounts();
     if (!wasSlow) {
-      return Optional.of(
-          !isNamed
-                  && isHealthy(
-                      before.link(), before.link().getExpectedRate(band), MAX_HEALTHY_EXCESS)
-              ? createOutcome(
-                  Result.NOT_HELPED,
-                  "The drain did not help, because the link's flows were not slow. Undo it.",
-                  after)
-              : createOutcome(
-                  Result.INCONCLUSIVE,
-                  "The link had too few slow flows before the drain to show a recovery.",
-                  after));
+      return Optional.of(assessWithoutExcess(after));
     }
     double highShare = boundRemainingShare(after, ERROR_COUNT);
     double lowShare = boundRemainingShare(after, -ERROR_COUNT);
@@ -93,11 +90,7 @@ final class DrainVerifier {
       return Optional.of(createOutcome(Result.RECOVERED, "The traffic recovered.", after));
     }
     if (lowShare > MAX_IMPROVED_SHARE) {
-      return Optional.of(
-          createOutcome(
-              Result.NOT_HELPED,
-              "The drain did not help, because the traffic is still slow. Undo it.",
-              after));
+      return Optional.of(createOutcome(Result.NOT_HELPED, STILL_SLOW_CONCLUSION, after));
     }
     if ((lowShare > MAX_RECOVERED_SHARE && highShare < MAX_IMPROVED_SHARE)
         || (isLast && highShare < 1)) {
@@ -114,6 +107,23 @@ final class DrainVerifier {
                 "The records are too few to tell whether the traffic recovered.",
                 after))
         : Optional.empty();
+  }
+
+  /** No recovery can be shown, but the records may still show that there was none. */
+  private Outcome assessWithoutExcess(FlowCounts after) {
+    double lowRate = after.getSlowRate(band) - ERROR_COUNT * computeError(after, band);
+    if (!isNamed && lowRate > SLOW_FACTOR * after.getExpectedRate(band)) {
+      return createOutcome(Result.NOT_HELPED, STILL_SLOW_CONCLUSION, after);
+    }
+    return wasHealthy()
+        ? createOutcome(
+            Result.NOT_HELPED,
+            "The drain did not help, because the link had no slow flows of its own. Undo it.",
+            after)
+        : createOutcome(
+            Result.INCONCLUSIVE,
+            "The link had too few slow flows before the drain to show a recovery.",
+            after);
   }
 
   /** {@code isStillNamed} is whether an alarm or an advisory names the link now. */

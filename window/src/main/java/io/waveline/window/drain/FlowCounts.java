@@ -42,7 +42,7 @@ public record FlowCounts(double recordCount, List<Tail> tails) {
 
   /** Returns the standard error of {@link #getSlowRate}. It is positive without slow flows too. */
   double getRateError(int band) {
-    return Math.sqrt(getTail(band).variance + 1) / Math.max(1, recordCount);
+    return Math.sqrt(Math.max(0, getTail(band).variance) + 1) / Math.max(1, recordCount);
   }
 
   Evidence toEvidence(int band) {

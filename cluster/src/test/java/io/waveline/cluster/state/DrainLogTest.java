@@ -1,0 +1,242 @@
+package io.waveline.cluster.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.Windows;
+import io.waveline.window.drain.Drain;
+import io.waveline.window.drain.Drain.State;
+import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.drain.DrainObservation.Safety;
+import io.waveline.window.drain.DrainObservation.Service;
+import io.waveline.window.drain.DrainQuery;
+import io.waveline.window.drain.DrainRequest;
+import io.waveline.window.drain.DrainTarget;
+import io.waveline.window.drain.DrainTraffic;
+import io.waveline.window.drain.FlowCounts;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DrainLogTest {
+  private static final long HOUR_MS = 3_600_000;
+  private static final Safety SAFE = new Safety(true, "Safe.");
+  private static final Safety UNSAFE = new Safety(false, "Unsafe.");
+
+  private ClusterState state = new ClusterState();
+  private long windowMs = Fixtures.FIRST_WINDOW_MS;
+  private long clockMs = Fixtures.FIRST_WINDOW_MS;
+
+  @Test
+  void grantsConcurrentRequestsWithinTheBudgetOfEachRegion() {
+    apply(new Command.SetDrainBudget(0, new DrainBudget(2, Map.of("east", 1))));
+    requestDrain("a", "east");
+    requestDrain("b", "west", "east");
+    requestDrain("c", "west");
+    requestDrain("d", "west");
+    requestDrain("e", "west");
+
+    runWindows(1, Service.IN_SERVICE);
+
+    assertThat(listStates("a", "b", "c", "d", "e"))
+        .containsExactly(State.GRANTED, State.REFUSED, State.GRANTED, State.GRANTED, State.REFUSED);
+    assertThat(getDrain("b").detail()).contains("'east'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, REFUSED", "1, 0, REFUSED", "0, 1, REFUSED", "1, 1, PENDING"})
+  void renewsTheBudgetOnlyAfterAnHourOfBothWindowsAndClock(
+      int windowHours, int clockHours, State expected) {
+    apply(new Command.SetDrainBudget(0, new DrainBudget(1, Map.of())));
+    grantDrain("a");
+    apply(new Command.ReleaseDrain("a", clockMs));
+    windowMs += windowHours * HOUR_MS;
+    clockMs += clockHours * HOUR_MS;
+    runWindows(1, Service.IN_SERVICE);
+
+    requestDrain("b", "west");
+
+    assertThat(listStates("a", "b")).containsExactly(State.RELEASED, expected);
+  }
+
+  @Test
+  void changesTheBudgetOnlyFromItsPresentRevision() {
+    Command change = new Command.SetDrainBudget(0, new DrainBudget(9, Map.of()));
+
+    assertThat(apply(change)).isTrue();
+    assertThat(apply(change)).as("a repeat").isTrue();
+    assertThat(apply(new Command.SetDrainBudget(0, DrainBudget.DEFAULT))).isFalse();
+    assertThat(state.getDrains().getBudget().grantsPerHour()).isEqualTo(9);
+  }
+
+  @Test
+  void aRepeatedRequestChangesNothingAndALinkHasOneOpenDrain() {
+    Drain granted = grantDrain("a");
+
+    assertThat(requestDrain("a", "west")).isTrue();
+    assertThat(requestLink("a", "other", "west")).isFalse();
+    requestLink("b", "link-a", "west");
+
+    assertThat(getDrain("a")).isEqualTo(granted);
+    assertThat(getDrain("b").detail()).isEqualTo("Drain a of this link is open.");
+  }
+
+  @Test
+  void refusesARequestThatNoWindowDecides() {
+    requestDrain("a", "west");
+    for (int window = 0; window < 10; window++) {
+      assertThat(getDrain("a").state()).isEqualTo(State.PENDING);
+      commitWindow(List.of());
+    }
+
+    assertThat(getDrain("a").state()).isEqualTo(State.REFUSED);
+  }
+
+  /** The localizer read its queries while drain {@code granted} was still pending. */
+  @ParameterizedTest
+  @CsvSource({"a, b, true, GRANTED", "a, b, false, PENDING", "b, a, true, PENDING"})
+  void grantsOnlyFromAnAssessmentThatCountedEveryGrant(
+      String granted, String pending, boolean isSafe, State expected) {
+    requestDrain("a", "west");
+    requestDrain("b", "west");
+    commitWindow(List.of(createObservation(granted, Service.IN_SERVICE, SAFE)));
+
+    commitWindow(
+        List.of(
+            createObservation("a", Service.IN_SERVICE, isSafe ? SAFE : UNSAFE),
+            createObservation("b", Service.IN_SERVICE, SAFE)));
+
+    assertThat(listStates(granted, pending)).containsExactly(State.GRANTED, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"IN_SERVICE, EXPIRED", "NOT_IN_INVENTORY, RELEASED", "UNKNOWN, GRANTED"})
+  void countsAGrantUntilWindowsShowThatItWasNotUsed(Service service, State expected) {
+    Drain drain = grantDrain("a");
+
+    runWindows(143, service);
+    assertThat(getDrain("a").state()).isEqualTo(State.GRANTED);
+    assertThat(drain.hasExpiredGrant(clockMs)).isTrue();
+
+    runWindows(1, service);
+    assertThat(getDrain("a").state()).isEqualTo(expected);
+  }
+
+  @Test
+  void aDrainedLinkNeverExpiresAndAShortReturnChangesNothing() {
+    grantDrain("a");
+    runWindows(2, Service.OUT_OF_SERVICE);
+    assertThat(getDrain("a").state()).isEqualTo(State.GRANTED);
+
+    runWindows(1_000, Service.OUT_OF_SERVICE);
+    runWindows(2, Service.IN_SERVICE);
+    runWindows(1, Service.OUT_OF_SERVICE);
+    assertThat(getDrain("a").state()).isEqualTo(State.DRAINED);
+
+    runWindows(3, Service.IN_SERVICE);
+    assertThat(getDrain("a").state()).isEqualTo(State.RETURNED);
+    runWindows(60, Service.IN_SERVICE);
+    assertThat(getDrain("a").state()).isEqualTo(State.UNVERIFIED);
+  }
+
+  @Test
+  void aRestoreKeepsTheDrainsAndSuspendsGrantsUntilTheBudgetIsSet() {
+    Drain drain = grantDrain("a");
+    byte[] snapshot = state.encodeSnapshot();
+    state = new ClusterState();
+
+    apply(new Command.Restore(snapshot, clockMs));
+    requestDrain("b", "west");
+
+    assertThat(getDrain("a")).isEqualTo(drain);
+    assertThat(state.getDrains().countRecentGrants("west")).isEqualTo(1);
+    assertThat(getDrain("b").detail()).contains("A restore may have lost grants");
+    assertThat(getDrain("b").offset()).isGreaterThan(clockMs);
+    apply(new Command.SetDrainBudget(0, DrainBudget.DEFAULT));
+    assertThat(grantDrain("c").state()).isEqualTo(State.GRANTED);
+  }
+
+  @Test
+  void aSnapshotHasTheProgressOfATransition() {
+    grantDrain("a");
+    runWindows(2, Service.OUT_OF_SERVICE);
+    byte[] snapshot = state.encodeSnapshot();
+    state = new ClusterState();
+    apply(new Command.Restore(snapshot, clockMs));
+
+    runWindows(1, Service.OUT_OF_SERVICE);
+
+    assertThat(getDrain("a").state()).isEqualTo(State.DRAINED);
+  }
+
+  @Test
+  void aFloodOfRequestsEvictsNoGrant() {
+    grantDrain("a");
+    apply(new Command.ReleaseDrain("a", clockMs));
+    grantDrain("b");
+
+    for (int index = 0; index < DrainLog.MAX_DRAIN_COUNT + 10; index++) {
+      assertThat(requestLink("flood" + index, "link-b", "west")).isTrue();
+    }
+
+    assertThat(state.getDrains().listDrains(0)).hasSize(DrainLog.MAX_DRAIN_COUNT);
+    assertThat(listStates("a", "b")).containsExactly(State.RELEASED, State.GRANTED);
+    assertThat(state.getDrains().countRecentGrants("west")).isEqualTo(2);
+  }
+
+  private boolean apply(Command command) {
+    return state.apply(CommandCodec.decode(command.encode()));
+  }
+
+  private boolean requestDrain(String id, String... regions) {
+    return requestLink(id, "link-" + id, regions);
+  }
+
+  private boolean requestLink(String id, String link, String... regions) {
+    DrainTarget target = new DrainTarget(link, "s0", 1, "s1", List.of(regions));
+    return apply(new Command.RequestDrain(new DrainRequest(id, target, "test", clockMs)));
+  }
+
+  private Drain grantDrain(String id) {
+    requestDrain(id, "west");
+    runWindows(1, Service.IN_SERVICE);
+    return getDrain(id);
+  }
+
+  private void runWindows(int windowCount, Service service) {
+    for (int window = 0; window < windowCount; window++) {
+      List<DrainQuery> queries = state.getDrains().listQueries();
+      commitWindow(
+          queries.stream()
+              .map(query -> createObservation(query.id(), service, query.isPending() ? SAFE : null))
+              .toList());
+    }
+  }
+
+  private void commitWindow(List<DrainObservation> observations) {
+    windowMs += Windows.LENGTH_MS;
+    clockMs += Windows.LENGTH_MS;
+    state.getDrains().advanceWindow(observations, windowMs, clockMs);
+  }
+
+  private static DrainObservation createObservation(String id, Service service, Safety safety) {
+    return new DrainObservation(
+        id,
+        service,
+        false,
+        false,
+        new DrainTraffic(FlowCounts.ZERO, FlowCounts.ZERO, 1),
+        List.of(),
+        safety);
+  }
+
+  private Drain getDrain(String id) {
+    return state.getDrains().findDrain(id).orElseThrow();
+  }
+
+  private List<State> listStates(String... ids) {
+    return Stream.of(ids).map(id -> getDrain(id).state()).toList();
+  }
+}

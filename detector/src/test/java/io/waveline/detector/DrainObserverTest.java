@@ -1,0 +1,214 @@
+package io.waveline.detector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.detector.step.Localizer;
+import io.waveline.fabric.Topology;
+import io.waveline.window.drain.Drain;
+import io.waveline.window.drain.Drain.Result;
+import io.waveline.window.drain.Drain.State;
+import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.drain.DrainProgress;
+import io.waveline.window.drain.DrainRequest;
+import io.waveline.window.drain.DrainTarget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs drains through the detector, on flow records. */
+@Tag("integration")
+final class DrainObserverTest {
+  private static final int HEALTHY_WINDOW_COUNT = 14;
+  private static final String LINK = TestFabric.getUplinkId(1, 2);
+
+  private final List<DrainProgress> drains = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"true, VERIFIED", "false, STILL_FAULTY"})
+  void confirmsTheRecoveryAndVerifiesTheReturn(boolean isRepaired, State expectedState) {
+    Consumer<TestFabric.Flow> fault = TestFabric.slowLink(LINK);
+    TestFabric fabric = startFabric().runWindows(8, fault);
+    assertThat(fabric.listAlarmChanges()).containsExactly(LINK + " raised");
+    DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
+    fabric.runWindows(4, fault);
+    assertThat(drain.getState()).isEqualTo(State.GRANTED);
+
+    drainLink(fabric);
+    fabric.runWindows(14, fault);
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+    assertThat(drain.toDrain().outcome())
+        .extracting(Drain.Outcome::result)
+        .isEqualTo(Result.RECOVERED);
+
+    fabric.undrainUplink(1, 2);
+    fabric.avoidSpine(-1);
+    fabric.runWindows(24, isRepaired ? TestFabric.HEALTHY : fault);
+    assertThat(drain.getState()).as(drain.toDrain().detail()).isEqualTo(expectedState);
+  }
+
+  /** Host 7 is in the link's rack, and the other fault is on paths that the link shares. */
+  @ParameterizedTest
+  @CsvSource({"host7, 0", "host7, 10", "rack1-spine0, 10", "rack3-spine2, 10", "none, 0"})
+  void reportsThatTheDrainOfAHealthyLinkDidNotHelp(String faultyLink, int earlierWindowCount) {
+    Consumer<TestFabric.Flow> fault = TestFabric.slowLink(faultyLink);
+    TestFabric fabric = startFabric().runWindows(earlierWindowCount, fault);
+    DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
+    fabric.runWindows(4, fault);
+    assertThat(drain.getState()).as(drain.toDrain().detail()).isEqualTo(State.GRANTED);
+
+    drainLink(fabric);
+    fabric.runWindows(20, fault);
+
+    Drain.Outcome outcome = drain.toDrain().outcome();
+    assertThat(outcome.result()).as(outcome.summary()).isEqualTo(Result.NOT_HELPED);
+    assertThat(outcome.undoAdvised()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"host7", "rack1-spine0", "rack3-spine0"})
+  void confirmsTheRecoveryWhileAnotherKnownFaultLasts(String otherLink) {
+    Consumer<TestFabric.Flow> otherFault = TestFabric.slowLink(otherLink);
+    Consumer<TestFabric.Flow> faults = otherFault.andThen(TestFabric.slowLink(LINK));
+    TestFabric fabric = startFabric().runWindows(10, faults);
+    DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
+    fabric.runWindows(4, faults);
+    assertThat(drain.getState()).as(drain.toDrain().detail()).isEqualTo(State.GRANTED);
+
+    drainLink(fabric);
+    fabric.runWindows(14, otherFault);
+
+    Drain.Outcome outcome = drain.toDrain().outcome();
+    assertThat(outcome.result()).as(outcome.summary()).isEqualTo(Result.RECOVERED);
+  }
+
+  @Test
+  void refusesTheDrainThatWouldSeparateTwoRacks() {
+    TestFabric fabric = startFabric();
+    for (String link :
+        List.of(
+            "rack0-spine0",
+            "rack0-spine1",
+            "rack0-spine2",
+            "rack1-spine2",
+            "rack1-spine3",
+            "host3")) {
+      requestDrain(fabric.createTopology(), link);
+    }
+
+    fabric.runWindows(4, TestFabric.HEALTHY);
+
+    assertThat(drains)
+        .map(DrainProgress::getState)
+        .containsExactly(
+            State.GRANTED,
+            State.GRANTED,
+            State.REFUSED,
+            State.GRANTED,
+            State.REFUSED,
+            State.REFUSED);
+    assertThat(drains.get(4).toDrain().detail())
+        .contains("rack1 would keep no healthy path to rack0");
+  }
+
+  @Test
+  void followsTheCableThroughChangesOfTheInventory() {
+    TestFabric fabric = startFabric();
+    DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
+    fabric.runWindows(4, TestFabric.HEALTHY);
+    fabric.idleHostCount = 3;
+    drainLink(fabric);
+    fabric.runWindows(6, TestFabric.HEALTHY);
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+
+    fabric.removedLink = LINK;
+    DrainProgress other = requestDrain(fabric.createTopology(), "rack4-spine2");
+    fabric.runWindows(2, TestFabric.HEALTHY);
+
+    assertThat(other.getState()).isEqualTo(State.REFUSED);
+    assertThat(other.toDrain().detail()).contains(LINK + " has left the inventory");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, t2-s1-1, t2-s1-1", "1, h7-1, h7-0", "2, h7-1, h7-0"})
+  void drainsOneCableOfABundleOrHostAndKeepsItsSibling(
+      int leavesPerRack, String link, String sibling) {
+    RedundantFabric fabric = new RedundantFabric(leavesPerRack);
+    fabric.workerCount = 2;
+    fabric.streamedWindows.stepListener = this::advanceDrains;
+    Consumer<RedundantFabric.Flow> fault = RedundantFabric.delayLink(link);
+    fabric.runWindows(HEALTHY_WINDOW_COUNT, RedundantFabric.HEALTHY).runUntilAlarmChange(fault);
+    DrainProgress drain = requestDrain(fabric.createTopology(), link);
+    DrainProgress siblingDrain = requestDrain(fabric.createTopology(), sibling);
+    fabric.runWindows(4, fault);
+    assertThat(drain.getState()).as(drain.toDrain().detail()).isEqualTo(State.GRANTED);
+    assertThat(siblingDrain.getState())
+        .as(siblingDrain.toDrain().detail())
+        .isEqualTo(State.REFUSED);
+
+    fabric.downLinks.add(link);
+    fabric.runWindows(16, RedundantFabric.HEALTHY);
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+    assertThat(drain.toDrain().outcome())
+        .extracting(Drain.Outcome::result)
+        .isEqualTo(Result.RECOVERED);
+
+    fabric.downLinks.clear();
+    fabric.runWindows(26, RedundantFabric.HEALTHY);
+    assertThat(drain.getState()).as(drain.toDrain().detail()).isEqualTo(State.VERIFIED);
+  }
+
+  @Test
+  void changesNoVerdict() {
+    TestFabric observed = startFabric();
+    requestDrain(observed.createTopology(), LINK);
+    observed.runWindows(8, TestFabric.slowLink(LINK));
+    drains.clear();
+
+    TestFabric unobserved = startFabric().runWindows(8, TestFabric.slowLink(LINK));
+
+    assertThat(observed.verdicts.getLast().window())
+        .isEqualTo(unobserved.verdicts.getLast().window());
+  }
+
+  private TestFabric startFabric() {
+    TestFabric fabric = new TestFabric();
+    fabric.workerCount = 2;
+    fabric.streamedWindows.stepListener = this::advanceDrains;
+    return fabric.runWindows(HEALTHY_WINDOW_COUNT, TestFabric.HEALTHY);
+  }
+
+  /** The other racks avoid the spine too, because their only routes are default routes. */
+  private static void drainLink(TestFabric fabric) {
+    fabric.drainUplink(1, 2);
+    fabric.avoidSpine(2);
+  }
+
+  private DrainProgress requestDrain(Topology topology, String link) {
+    drains.add(
+        new DrainProgress(
+            new DrainRequest(link, DrainTarget.of(topology, topology.findLink(link)), "test", 0)));
+    return drains.getLast();
+  }
+
+  /** Applies a window as the control log does, without a budget or an expiry. */
+  private void advanceDrains(Localizer localizer) {
+    List<DrainProgress> open = drains.stream().filter(drain -> drain.getState().isOpen()).toList();
+    List<DrainObservation> observations =
+        localizer.observeDrains(open.stream().map(DrainProgress::toQuery).toList());
+    for (int index = 0; index < observations.size(); index++) {
+      DrainProgress drain = open.get(index);
+      DrainObservation observation = observations.get(index);
+      if (drain.getState() != State.PENDING) {
+        drain.advanceWindow(observation, 0);
+      } else if (!observation.safety().isSafe()) {
+        drain.changeState(State.REFUSED, observation.safety().reason());
+      } else if (!drain.measureWindow(observation)) {
+        drain.grantDrain(observation.safety().reason(), 0);
+      }
+    }
+  }
+}
