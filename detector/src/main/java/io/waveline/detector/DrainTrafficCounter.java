@@ -28,9 +28,16 @@ import java.util.stream.IntStream;
  * wrong link would seem to help as soon as the right one is named.
  */
 final class DrainTrafficCounter {
-  /** {@code isOmitted} is whether the link's counts lack it. */
+  /** A window does not count if more of its records are slow flows that may cross a known fault. */
+  private static final double MAX_AMBIGUOUS_SHARE = 0.01;
+
+  /**
+   * A slow flow of a counted link that crosses {@code cause} with {@code probability}.
+   *
+   * @param isOmitted whether the link's counts lack it
+   */
   private record ForeignOutlier(
-      int cause, int band, double count, double scale, boolean isOmitted) {}
+      int cause, int band, double count, double scale, double probability, boolean isOmitted) {}
 
   private final Observation observation;
   private final Topology topology;
@@ -53,15 +60,19 @@ final class DrainTrafficCounter {
         .forEach(countedLinks::set);
     BitSet maskedCauses = (BitSet) observation.maskedLinks().clone();
     maskedCauses.andNot(observation.model().findSlowHostLinks());
+    IntPredicate isFault = isNamed.or(maskedCauses::get);
     for (WindowEvidence evidence : candidates) {
-      boolean isMasked = maskedCauses.get(evidence.link);
-      if (isMasked || isNamed.test(evidence.link)) {
-        IntPredicate isCause = isMasked ? maskedCauses::get : isNamed;
+      if (isFault.test(evidence.link)) {
         evidence.crossings.stream()
             .distinct()
             .map(flow -> flow.record)
-            .filter(flow -> flow.isMasked() == isMasked)
-            .forEach(flow -> addForeignOutlier(flow, evidence, isCause, countedLinks));
+            .forEach(
+                flow ->
+                    addForeignOutlier(
+                        flow,
+                        evidence,
+                        flow.isMasked() ? maskedCauses::get : isFault,
+                        countedLinks));
       }
     }
   }
@@ -97,13 +108,25 @@ final class DrainTrafficCounter {
     }
     IntPredicate isCounted =
         other -> other != link && !ignoredLinks.contains(topology.getLinkId(other));
-    return new DrainTraffic(
-        countFlows(link, isCounted),
+    int[] replacements =
         listReplacements(link)
             .filter(other -> isCounted.test(other) && !observation.hidesRecovery(other))
+            .toArray();
+    FlowCounts replacementCounts =
+        Arrays.stream(replacements)
             .mapToObj(other -> countFlows(other, isCounted))
-            .reduce(FlowCounts.ZERO, FlowCounts::addCounts),
-        1);
+            .reduce(FlowCounts.ZERO, FlowCounts::addCounts);
+    double ambiguousCount =
+        Arrays.stream(replacements)
+            .boxed()
+            .flatMap(other -> foreignOutliersByLink.getOrDefault(other, List.of()).stream())
+            .filter(outlier -> !outlier.isOmitted && outlier.band > Severity.MILD)
+            .filter(outlier -> outlier.cause != link && !isCounted.test(outlier.cause))
+            .mapToDouble(outlier -> (1 - outlier.probability) * outlier.count)
+            .sum();
+    return ambiguousCount > MAX_AMBIGUOUS_SHARE * replacementCounts.recordCount()
+        ? new DrainTraffic(FlowCounts.ZERO, FlowCounts.ZERO, 1)
+        : new DrainTraffic(countFlows(link, isCounted), replacementCounts, 1);
   }
 
   private void addForeignOutlier(
@@ -112,6 +135,7 @@ final class DrainTrafficCounter {
     for (int index = 0; index < hops.length; index++) {
       int link = hops[index] / LinkCounts.CHANNEL_COUNT;
       if (!countedLinks.get(link)
+          || !isCause.test(cause.link)
           || hops[index] % LinkCounts.CHANNEL_COUNT >= 2
           || observation.maskedLinks().get(link)
           || (!flow.isMasked() && isNamed.test(link))
@@ -127,16 +151,16 @@ final class DrainTrafficCounter {
       double scale = 1 / cause.fractions[flow.getBand()];
       double count =
           scale * flow.weights()[index] / LinkRows.FULL_WEIGHT / (double) Math.max(1, causeCount);
-      if (!flow.isMasked()) {
-        count *=
-            IntStream.range(0, LinkCounts.CHANNEL_COUNT)
-                .mapToDouble(channel -> flow.getCrossingProbability(cause.link, channel))
-                .max()
-                .orElseThrow();
-      }
+      double probability =
+          IntStream.range(0, LinkCounts.CHANNEL_COUNT)
+              .mapToDouble(channel -> flow.getCrossingProbability(cause.link, channel))
+              .max()
+              .orElseThrow();
       foreignOutliersByLink
           .computeIfAbsent(link, _ -> new ArrayList<>())
-          .add(new ForeignOutlier(cause.link, flow.getBand(), count, scale, flow.isMasked()));
+          .add(
+              new ForeignOutlier(
+                  cause.link, flow.getBand(), count, scale, probability, flow.isMasked()));
     }
   }
 
@@ -157,7 +181,9 @@ final class DrainTrafficCounter {
       for (ForeignOutlier outlier : foreignOutliersByLink.getOrDefault(link, List.of())) {
         if (outlier.band == band && isCauseCounted.test(outlier.cause) == outlier.isOmitted) {
           double change =
-              outlier.isOmitted ? outlier.count : -Math.min(outlier.count, tail.slowCount());
+              outlier.isOmitted
+                  ? outlier.count
+                  : -Math.min(outlier.probability * outlier.count, tail.slowCount());
           double samplingVariance = (outlier.scale - 1) * outlier.count;
           tail =
               tail.addCounts(

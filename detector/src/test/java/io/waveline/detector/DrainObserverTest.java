@@ -68,6 +68,7 @@ final class DrainObserverTest {
     assertThat(outcome.undoAdvised()).isTrue();
   }
 
+  /** Paths are uncertain for some windows after the routes change, and the other fault's too. */
   @ParameterizedTest
   @CsvSource({"host7", "rack1-spine0", "rack3-spine0"})
   void confirmsTheRecoveryWhileAnotherKnownFaultLasts(String otherLink) {
@@ -79,7 +80,7 @@ final class DrainObserverTest {
     assertThat(drain.getState()).as(drain.toDrain().detail()).isEqualTo(State.GRANTED);
 
     drainLink(fabric);
-    fabric.runWindows(14, otherFault);
+    fabric.runWindows(20, otherFault);
 
     Drain.Outcome outcome = drain.toDrain().outcome();
     assertThat(outcome.result()).as(outcome.summary()).isEqualTo(Result.RECOVERED);
