@@ -30,6 +30,7 @@ final class Diagnosis {
     @JsonProperty("note")
     boolean isNote() {
       return check.equals(UNVERIFIED_LOAD)
+          || check.equals(SLOW_HOSTS)
           || check.equals(HashAdvice.LEARNED_HASHES)
           || check.equals(HashAdvice.UNLEARNED_HASHES)
           || check.equals(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER.getLabel())
@@ -44,6 +45,7 @@ final class Diagnosis {
   private static final long RELAY_STATUS_TIMEOUT_MS = 10_000;
   private static final long RELAY_PROGRESS_TIMEOUT_MS = 60_000;
   private static final String UNVERIFIED_LOAD = "unverified_load";
+  private static final String SLOW_HOSTS = "slow_hosts";
   private static final int MAX_LATE_PERCENT = 5;
   private static final long MAX_RELAY_CLOCK_ERROR_MS = 1_000;
 
@@ -264,6 +266,13 @@ final class Diagnosis {
     if (diagnostics.warmingUp()) {
       return;
     }
+    addCounted(
+        SLOW_HOSTS,
+        diagnostics.slowHostCount(),
+        "hosts are persistently slower than their peers, which is taken as normal for them",
+        "Check the error counters of their links: a mild fault that was present when monitoring began looks the same.",
+        diagnostics.slowHosts(),
+        name -> name);
     Diagnostics.LinkLoad load = diagnostics.unverifiedLoad();
     if (load != null) {
       problems.add(

@@ -22,6 +22,23 @@ class ExporterDiagnosisTest {
   }
 
   @Test
+  void notesSlowHostsWithoutFailing(@TempDir Path directory) throws IOException {
+    Path scenario =
+        Files.writeString(
+            directory.resolve("scenario.yaml"),
+            """
+            extends: tiny
+            duration_s: 60
+            events: []
+            traffic: {slow_host_fraction: 0.1, slow_host_factor: 30}
+            """);
+    Path dataset = directory.resolve("dataset");
+    runCommand(0, "simulate", scenario, "--seed", 1, "--output", dataset);
+    assertThat(runCommand(0, "doctor", dataset))
+        .containsPattern("slow_hosts \\(note\\): .*\n +host\\d+");
+  }
+
+  @Test
   void reportsOnlyTheVariantsThatNeedAChange(@TempDir Path directory) throws IOException {
     Path scenario =
         Files.writeString(
