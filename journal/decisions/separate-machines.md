@@ -82,3 +82,15 @@ a 5.3 s step. Next would be to deduplicate and decode while the window fills, an
 One machine of 32 cores cannot answer it: at d725d74 the analyzers alone used 19 cores, the relays 14 and the generators 48. Nine local processes
 (`measure-local-surge`) check the scripts and the failover, but have no distance between sites, so shards do not follow their senders. The smallest cluster is
 the 32 analyzers and 12 machines of 8 cores for relays and generators, for one run without a failure and one with it.
+
+### On one machine first
+
+Commit 8ae3520a, 32 cores of which other jobs used about ten, nine analyzers with `-XX:ActiveProcessorCount=4` and 1 GiB of retention, seed 7500001.
+
+| Run | Result |
+| --- | --- |
+| 4M/s, then 8M/s, one generator thread for each relay | Discarded: a thread generates under 1M records/s, so the load fell 30 s behind. The script no longer fixes `--threads` |
+| 2M/s, then 6M/s, 12 generator threads; four analyzers, with the leader and the localizer, suspended 2 s before three faults | None of 34.9M datagrams lost, counts and alarms correct. Delay 1.4 s at 2M/s, and 2.1 to 3.9 s in the surge until the machine was saturated. The next window came 16 s after the failure, the alarms 45, 59 and 67 s after their onset, and the backlog reached 41 s |
+
+The machine had no idle time after the failure, so these delays are those of the machine, and 6M/s is its limit: 15% of the rate in question. The question above stands.
+The first run on separate machines has both parts, a surge of 80 s and then the failure, with profiles of the localizer and of two owners.
