@@ -94,3 +94,25 @@ Commit 8ae3520a, 32 cores of which other jobs used about ten, nine analyzers wit
 
 The machine had no idle time after the failure, so these delays are those of the machine, and 6M/s is its limit: 15% of the rate in question. The question above stands.
 The first run on separate machines has both parts, a surge of 80 s and then the failure, with profiles of the localizer and of two owners.
+
+### The first run with copies within a site
+
+Commit 8ae3520a, seed 7500002, sites 60 to 80 ms apart, 24 relays, a surge from 60 to 240 s. At 138 s, five analyzers of each site were suspended, with the leader and the localizer.
+
+| Figure | 32 analyzers | 17 analyzers |
+| --- | --- | --- |
+| Datagrams lost | 0 | 0, of 310M in all |
+| Delay | 3.5 to 4.8 s, after 7.8 s at the surge's start | 27 s for the first window, then rising to 61 s |
+| Busiest pair of sites, one direction | 67 Mbit/s | 459 Mbit/s |
+| An owner's two cores | 0.65 analyzer, 0.45 tunnel and interrupts, 0.85 idle | 0.9 analyzer, 0.6 tunnel and interrupts, 0.2 stolen, 0.3 idle |
+| Onset to published alarm | | 43, 54 and 60 s |
+
+With 32, a window took 0.6 to 1.1 s for the counts, 0.3 s for the evidence, 2.0 s in the localizer and 0.5 s to commit. The logs of the 17 showed three faults of the pipeline.
+
+| Fault | Evidence | Change |
+| --- | --- | --- |
+| The new localizer's first window took 15 s, so the limit of 10 s of frozen work stopped all overlap | The next two windows were frozen only at a commit, 2.6 and 1.3 s after the previous result, and their counts had not travelled | The three windows that a decision to skip needs as samples are frozen regardless. They could never be skipped |
+| A rebalancing gave the site with four owners a third of all records, to keep them there | Those owners had 3% idle time and the others 45%; a window took 6.3 s instead of 5.2 s | A site takes more than its fair share only while its workers stay under half of their cores' time |
+| Loads overshot. One owner went from 183 MB and 4.0 s of work to 256 MB and 10.9 s, another from 194 MB and 12.4 s to 108 MB and 4.5 s | Near saturation the work grows with about the 2.5th power of the load, and the correction used the power 0.7 of the work | The power is 0.4 while the average owner is busy |
+
+Always allowing two frozen windows was rejected: under overload it postpones the first skip by a whole slow window.

@@ -210,9 +210,13 @@ final class AttemptPlanner {
       int[] ends, int[] previousOwners, double[] capacities, List<LiveMember> live) {
     double[] loads = ShardBalancer.sumShardLoads(switchWeights, ends);
     Locality locality = createLocality(ends, live);
+    double headroom = speeds.computeHeadroom(Arrays.stream(capacities).sum());
     int[] owners =
         ShardBalancer.assignOwners(
-            loads, previousOwners, locality.adjustCapacities(loads, capacities), locality);
+            loads,
+            previousOwners,
+            locality.adjustCapacities(loads, capacities, headroom),
+            locality);
     return new Layout(ends, owners, computeCost(ends, owners, capacities, live));
   }
 

@@ -57,14 +57,18 @@ record Locality(List<String> shardZones, List<Integer> receivers, List<String> n
         + (receiver == node || receiver == ShardBalancer.NO_OWNER ? 0 : 1);
   }
 
-  /** Scales each zone's capacities to its own load, if that is near its fair share in all zones. */
-  double[] adjustCapacities(double[] shardLoads, double[] capacities) {
+  /**
+   * Scales each zone's capacities to its own load, if that is near its fair share in all zones, and
+   * at most {@code headroom} times that share.
+   */
+  double[] adjustCapacities(double[] shardLoads, double[] capacities, double headroom) {
     Map<String, Double> loadShares = computeShares(shardZones, shardLoads);
     Map<String, Double> factors = computeShares(nodeZones, capacities);
     factors.values().removeIf(share -> share == 0);
     factors.replaceAll((zone, share) -> loadShares.getOrDefault(zone, 0.0) / share);
     return factors.values().stream()
-            .anyMatch(factor -> Math.max(factor, 1 / factor) > MAX_ZONE_IMBALANCE)
+            .anyMatch(
+                factor -> Math.max(factor, 1 / factor) > MAX_ZONE_IMBALANCE || factor > headroom)
         ? capacities
         : IntStream.range(0, capacities.length)
             .mapToDouble(node -> capacities[node] * factors.getOrDefault(nodeZones.get(node), 0.0))

@@ -6,6 +6,7 @@ import io.waveline.cluster.pipeline.protocol.ShardLoad;
 import io.waveline.common.Windows;
 import io.waveline.consensus.LiveMember;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +24,15 @@ final class NodeSpeeds {
    */
   private static final double RATE_WEIGHT = 0.7;
 
+  /**
+   * Replaces {@link #RATE_WEIGHT} while the average owner is busy. The work then grows with about
+   * the 2.5th power of the load, so a larger weight makes the loads oscillate.
+   */
+  private static final double BUSY_RATE_WEIGHT = 0.4;
+
+  /** The work for each core and window from which an owner is busy. */
+  private static final double BUSY_WORK_US = 500.0 * Windows.LENGTH_MS;
+
   /** Shorter work for each core and window delays nothing, and is mostly fixed cost. */
   private static final double MIN_WORK_US = 250_000;
 
@@ -39,10 +49,16 @@ final class NodeSpeeds {
   private final Map<Node, Double> speeds = new HashMap<>();
 
   private boolean hasBusyOwner;
+  private double totalWorkUs;
 
   /** Returns whether some owner's workers last took half of its cores' time. */
   boolean hasBusyOwner() {
     return hasBusyOwner;
+  }
+
+  /** Returns the multiple of the last measured work that makes {@code coreCount} cores busy. */
+  double computeHeadroom(double coreCount) {
+    return BUSY_WORK_US * coreCount / totalWorkUs;
   }
 
   double getSpeed(Node node) {
@@ -72,8 +88,12 @@ final class NodeSpeeds {
       }
     }
     speeds.keySet().retainAll(new HashSet<>(assignment.nodes()));
-    hasBusyOwner =
-        measurements.stream().anyMatch(owner -> owner.workUs >= 500.0 * Windows.LENGTH_MS);
+    hasBusyOwner = measurements.stream().anyMatch(owner -> owner.workUs >= BUSY_WORK_US);
+    if (!measurements.isEmpty()) {
+      totalWorkUs = Arrays.stream(workTimesUs).sum();
+    }
+    double meanWorkUs = measurements.stream().mapToDouble(Measurement::workUs).average().orElse(0);
+    double rateWeight = meanWorkUs >= BUSY_WORK_US ? BUSY_RATE_WEIGHT : RATE_WEIGHT;
     double medianRate = findMedian(measurements, Measurement::computeRate);
     double medianBytes = findMedian(measurements, Measurement::byteCount);
     for (Measurement owner : measurements) {
@@ -86,8 +106,8 @@ final class NodeSpeeds {
       }
       double speed =
           Math.clamp(
-              StrictMath.pow(owner.computeRate() / medianRate, RATE_WEIGHT)
-                  * StrictMath.pow(owner.byteCount / medianBytes, 1 - RATE_WEIGHT),
+              StrictMath.pow(owner.computeRate() / medianRate, rateWeight)
+                  * StrictMath.pow(owner.byteCount / medianBytes, 1 - rateWeight),
               MIN_SPEED,
               MAX_SPEED);
       double change = speed / getSpeed(owner.node);

@@ -101,7 +101,11 @@ public final class SkipPolicy {
     measuredMs = 0;
   }
 
+  /** The windows that the first decision needs as samples cannot be skipped in any case. */
   boolean allowsFreeze(long frozenWindowCount) {
+    if (loggedServiceTimeMs == 0 && samplesMs.size() + frozenWindowCount < MIN_SAMPLE_COUNT) {
+      return true;
+    }
     long latestMs = Math.max(pendingSampleMs, samplesMs.isEmpty() ? 0 : samplesMs.getLast());
     return frozenWindowCount * Math.max(latestMs, estimateServiceTimeMs()) < MAX_FROZEN_WORK_MS;
   }

@@ -40,6 +40,18 @@ class SkipPolicyTest {
   }
 
   @Test
+  void freezesTheWindowsOfTheFirstSamplesHoweverLongTheyTake() {
+    policy.addServiceTime(15_000);
+    assertThat(policy.allowsFreeze(2)).isTrue();
+    assertThat(policy.allowsFreeze(3)).isFalse();
+    policy.recordCommit();
+    assertThat(policy.allowsFreeze(1)).isTrue();
+    assertThat(policy.allowsFreeze(2)).isFalse();
+    policy.setLoggedServiceTimeMs(15_000);
+    assertThat(policy.allowsFreeze(1)).isFalse();
+  }
+
+  @Test
   void newLocalizerNeedsOneSampleToConfirmTheLoggedServiceTime() {
     policy.setLoggedServiceTimeMs(15_000);
     assertThat(policy.countWindowsToSkip(20)).isZero();
