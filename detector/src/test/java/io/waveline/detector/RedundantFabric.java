@@ -44,7 +44,6 @@ final class RedundantFabric {
   private static final int HOSTS_PER_RACK = 6;
   private static final int HOST_COUNT = RACK_COUNT * HOSTS_PER_RACK;
   private static final int SPINE_COUNT = 2;
-  private static final int FLOWS_PER_WINDOW = 700;
   private static final int FIRST_UPLINK_IFINDEX = 100;
   private static final int FIRST_LAG_IFINDEX = 1000;
   private static final int UNLISTED_IFINDEX_OFFSET = 5000;
@@ -60,6 +59,7 @@ final class RedundantFabric {
   int activeCable = -1;
 
   int workerCount = 1;
+  int flowsPerWindow = 700;
 
   /** Whether the first and the last leaf sample one segment and one ACK of each flow. */
   boolean isPacketSampled;
@@ -98,7 +98,7 @@ final class RedundantFabric {
     final Path data = tracePath(source, destination, key);
     final Path acks = tracePath(/* sender= */ destination, /* receiver= */ source, key.reverse());
     final long octets = (long) (200_000 * Math.exp(random.nextGaussian()));
-    final long endMs = getWindowStartMs() + random.nextInt(5000) - 1000;
+    long endMs = getWindowStartMs() + random.nextInt(5000) - 1000;
     double durationMs = (0.2 + (double) octets / 125_000) * Math.exp(0.3 * random.nextGaussian());
     boolean isStalled;
     boolean isExported = true;
@@ -162,7 +162,7 @@ final class RedundantFabric {
 
   RedundantFabric runWindows(int windowCount, Consumer<Flow> impairment) {
     for (int window = 0; window < windowCount; window++) {
-      List<Flow> flows = IntStream.range(0, FLOWS_PER_WINDOW).mapToObj(_ -> new Flow()).toList();
+      List<Flow> flows = IntStream.range(0, flowsPerWindow).mapToObj(_ -> new Flow()).toList();
       flows.forEach(impairment);
       analyzeWindow(flows);
     }

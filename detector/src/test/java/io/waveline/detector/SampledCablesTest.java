@@ -84,6 +84,22 @@ final class SampledCablesTest {
     assertThat(bundled.listAdvisories()).isEmpty();
   }
 
+  /** The flows of an outage are sent after it, so the flapping cable has bursts. */
+  @Test
+  void flappingCableIsNamedAndItsSiblingIsNot() {
+    fabric.flowsPerWindow = 4000;
+    fabric
+        .runWindows(HEALTHY_WINDOWS, HEALTHY)
+        .runWindows(
+            12,
+            flow -> {
+              long second = (flow.endMs / 1000 + 1) % 5;
+              flow.endMs += (flow.crossesLink("t3-s0-0") && second < 2) ? 1000 * (2 - second) : 0;
+            });
+    assertThat(fabric.listAlarmChanges()).containsExactly("t3-s0-0 raised");
+    assertThat(fabric.listAdvisories()).containsExactly("SUSPECTED_FAULT [t3-s0-0]");
+  }
+
   @Test
   void checkpointDoesNotDependOnTheWorkers() {
     SampledCablesTest sharded = new SampledCablesTest();

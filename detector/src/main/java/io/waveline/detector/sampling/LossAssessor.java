@@ -54,8 +54,9 @@ final class LossAssessor {
     explainer.flows.forEachCrossing(cause, this::addFlow);
   }
 
-  static SampledLoss assessCause(LossExplainer explainer, LossCause cause) {
-    return explainer.computeWithout(cause, () -> new LossAssessor(explainer, cause).createLoss());
+  static SampledLoss assessCause(LossExplainer explainer, LossCause cause, CauseOverlap overlap) {
+    return explainer.computeWithout(
+        cause, () -> new LossAssessor(explainer, cause).createLoss(overlap));
   }
 
   private void addFlow(int index, TracedFlows.Entry entry, double probability) {
@@ -71,14 +72,14 @@ final class LossAssessor {
     }
   }
 
-  private SampledLoss createLoss() {
-    List<Integer> alternatives = new ArrayList<>();
-    double margin = Double.POSITIVE_INFINITY;
+  private SampledLoss createLoss(CauseOverlap overlap) {
+    List<Integer> alternatives = new ArrayList<>(overlap.listAlternativeLinks(cause));
+    double margin = alternatives.isEmpty() ? Double.POSITIVE_INFINITY : 0;
     for (int link : sharedWeights.keySet().intStream().sorted().toArray()) {
       if (link != cause.directedLink() && sharedWeights.get(link) >= MIN_SHARED_FLOWS * weight) {
         double linkMargin = computeMargin(link);
         margin = Math.min(margin, linkMargin);
-        if (linkMargin < MIN_MARGIN) {
+        if (linkMargin < MIN_MARGIN && !alternatives.contains(link)) {
           alternatives.add(link);
         }
       }
@@ -92,7 +93,7 @@ final class LossAssessor {
         alternatives,
         margin,
         sumEvidence(Long.MIN_VALUE),
-        sumEvidence(lowLoadStartMs),
+        overlap.isIndependent(cause) ? sumEvidence(lowLoadStartMs) : 0,
         onsetMs,
         Math.max(onsetMs, lowLoadStartMs),
         flowCount / ackFlowCount,

@@ -86,13 +86,17 @@ final class LossExplainer {
     return meanBackgroundShare;
   }
 
+  double getBackgroundShare(TracedFlows.Entry entry) {
+    return backgroundShares[entry.window()];
+  }
+
   double getExposure(int directedLink) {
     return Math.max(MIN_EXPOSURE, exposure.applyAsDouble(directedLink));
   }
 
   /** Returns the rate of an entry under the background and the applied causes. */
   double getExpectedShare(int index) {
-    return backgroundShares[flows.entries.get(index).window()] + Math.max(0, excessShares[index]);
+    return getBackgroundShare(flows.entries.get(index)) + Math.max(0, excessShares[index]);
   }
 
   /** Returns the result of {@code action}, during which {@code cause} is not applied. */
@@ -177,7 +181,7 @@ final class LossExplainer {
   }
 
   /** A flow that stands for several is still one observation. */
-  private boolean isSignificant(LossCause cause) {
+  boolean isSignificant(LossCause cause) {
     double cost = CAUSE_COST + FastLog.log(flows.crossingsByLink.size());
     return cause.logRatio() >= cost
         && cause.logRatio()

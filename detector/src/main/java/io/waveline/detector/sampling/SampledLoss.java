@@ -11,7 +11,8 @@ import java.util.List;
  * @param margin the evidence against the best other link
  * @param evidence against a healthy link, of which at most half comes from one window, which may be
  *     one burst
- * @param lowLoadEvidence the same for the windows since the link last may have been full
+ * @param lowLoadEvidence the same for the windows since the link last may have been full; 0 if a
+ *     link in series may cause all of the loss
  * @param onsetMs the end of the first window with the loss
  * @param lowLoadStartMs the start of the windows of {@code lowLoadEvidence}, or the onset if that
  *     is later

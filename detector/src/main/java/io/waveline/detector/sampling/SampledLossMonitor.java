@@ -236,8 +236,9 @@ public final class SampledLossMonitor {
   private List<SampledLoss> assessCauses(LossExplainer explanation) {
     causes.clear();
     List<SampledLoss> losses = new ArrayList<>();
+    CauseOverlap overlap = new CauseOverlap(explanation);
     for (LossCause cause : explanation.causes) {
-      SampledLoss loss = LossAssessor.assessCause(explanation, cause);
+      SampledLoss loss = LossAssessor.assessCause(explanation, cause, overlap);
       if (loss.isOngoing()) {
         causes.put(cause.directedLink(), (float) cause.sackShare());
         losses.add(loss);

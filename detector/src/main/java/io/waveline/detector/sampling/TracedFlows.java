@@ -4,6 +4,7 @@ import io.waveline.common.IpAddress;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.tracing.LinkBundle;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -30,6 +31,10 @@ final class TracedFlows {
   /** The indexes of the entries that may cross a link, and their probabilities. */
   record Crossings(IntArrayList indexes, FloatArrayList probabilities) {}
 
+  // By directed link: the expected weight of its flows, and of the tunnelled ones.
+  private final Int2DoubleOpenHashMap weights = new Int2DoubleOpenHashMap();
+  private final Int2DoubleOpenHashMap tunnelledWeights = new Int2DoubleOpenHashMap();
+
   /** One connection or pair of hosts can have a loss of its own, so its k-th entry weighs 1 / k. */
   TracedFlows(List<LossWindow> windows, Function<LossWindow, List<LinkBundle>> tracer) {
     Map<FlowKey, Integer> connectionCounts = new HashMap<>();
@@ -55,6 +60,11 @@ final class TracedFlows {
       Crossings crossings = getCrossings(entry.path.directedLinks()[index]);
       crossings.indexes.add(entries.size());
       crossings.probabilities.add(entry.path.probabilities()[index]);
+      double weight = entry.path.probabilities()[index] * entry.weight;
+      weights.addTo(entry.path.directedLinks()[index], weight);
+      if (entry.flow.isTunnelled()) {
+        tunnelledWeights.addTo(entry.path.directedLinks()[index], weight);
+      }
     }
     entries.add(entry);
   }
@@ -76,14 +86,8 @@ final class TracedFlows {
 
   /** Returns the share of the link's expected lossy flows that are tunnelled. */
   double computeTunnelledShare(int directedLink) {
-    LossCause whole = new LossCause(directedLink, 0, Integer.MAX_VALUE, 0, 0);
-    double tunnelled =
-        sumCrossings(
-            whole,
-            (_, entry, probability) -> entry.flow.isTunnelled() ? probability * entry.weight : 0);
-    return tunnelled == 0
-        ? 0
-        : tunnelled / sumCrossings(whole, (_, entry, probability) -> probability * entry.weight);
+    double tunnelledWeight = tunnelledWeights.get(directedLink);
+    return tunnelledWeight == 0 ? 0 : tunnelledWeight / weights.get(directedLink);
   }
 
   double sumCrossings(LossCause cause, CrossingFunction function) {

@@ -170,7 +170,13 @@ final class CableHistory {
       controlAttemptCount += counts.getControlAttemptCount();
       controlFlowCount += counts.countControlFlows();
     }
-    FlowShare share = new FlowShare(flowCount, attemptCount, controlFlowCount, controlAttemptCount);
+    // Scaled so that the link's attempts are the usual ones, which predict its flows.
+    FlowShare share =
+        new FlowShare(
+            flowCount,
+            attemptCount,
+            controlFlowCount * attemptCount / controlAttemptCount,
+            attemptCount);
     return attemptWindowCount >= MIN_SILENT_WINDOW_COUNT
         && share.computeEvidence(Math.min(SILENT_FACTOR, share.estimateFactor()))
             >= MIN_ATTEMPT_EVIDENCE;

@@ -229,10 +229,12 @@ public final class CableMonitor implements FaultSource {
    */
   private Optional<List<Integer>> locateDeficit(int link, FlowDeficit deficit, Topology topology) {
     List<Integer> links = new ArrayList<>(List.of(link));
-    int[] neighbors =
+    IntStream adjacentLinks =
         IntStream.of(2 * link, 2 * link + 1)
             .map(topology::getSourceDevice)
-            .flatMap(topology::listLinks)
+            .flatMap(topology::listLinks);
+    int[] neighbors =
+        IntStream.concat(adjacentLinks, listFlappingLinks(deficit))
             .filter(
                 other ->
                     other != link && (topology.isHostLink(link) || !topology.isHostLink(other)))
@@ -260,6 +262,15 @@ public final class CableMonitor implements FaultSource {
       }
     }
     return Optional.of(links).filter(set -> set.size() <= MAX_SET_SIZE);
+  }
+
+  /** With correlated hashes, a link several hops from a flapping one can lose most of its flows. */
+  private IntStream listFlappingLinks(FlowDeficit deficit) {
+    return deficit.kind() != FlowDeficit.Kind.FLAPPING
+        ? IntStream.empty()
+        : deficits.entrySet().stream()
+            .filter(entry -> entry.getValue().kind() == FlowDeficit.Kind.FLAPPING)
+            .mapToInt(Map.Entry::getKey);
   }
 
   private static long computeOnsetMs(FlowDeficit deficit, WindowContext context) {

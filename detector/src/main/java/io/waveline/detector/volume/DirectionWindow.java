@@ -27,18 +27,13 @@ record DirectionWindow(
   }
 
   FlowShare computeShare() {
-    return new FlowShare(
-        sumSeconds(counts),
-        Math.min(countControlFlows(), usualControlCount),
-        usualCount,
-        usualControlCount);
+    return new FlowShare(sumSeconds(counts), countControlFlows(), usualCount, usualControlCount);
   }
 
   FlowShare computeShare(int second) {
-    double scale = Math.min(1, usualControlCount / Math.max(1, countControlFlows()));
     return new FlowShare(
         counts[second],
-        scale * controlCounts[second],
+        controlCounts[second],
         usualCount / SECOND_COUNT,
         usualControlCount / SECOND_COUNT);
   }

@@ -5,9 +5,6 @@ import io.waveline.detector.scoring.FastLog;
 /**
  * The sampled flows of a link and of its {@link ControlLinks} in some span, and their usual
  * numbers. Given their sum, a healthy link's count is binomial.
- *
- * @param controlCount at most {@code usualControlCount} in each window, because a burst on a
- *     control is no deficit of the link
  */
 record FlowShare(double count, double controlCount, double usualCount, double usualControlCount) {
   static final FlowShare ZERO = new FlowShare(0, 0, 0, 0);
@@ -23,20 +20,24 @@ record FlowShare(double count, double controlCount, double usualCount, double us
         usualControlCount + other.usualControlCount);
   }
 
-  /** Returns the evidence in nats that the link has only {@code factor} times its flows. */
+  /**
+   * Returns the evidence in nats that the link has only {@code factor} times its flows. It is the
+   * lesser of that against the controls and that against the link's usual count, because a burst on
+   * a control is no deficit of the link.
+   */
   double computeEvidence(double factor) {
     if (usualCount <= 0 || usualControlCount <= 0) {
       return 0;
     }
     double share = usualCount / (usualCount + usualControlCount);
-    return (count * FastLog.log(factor)
-            - (count + controlCount) * FastLog.log(1 - share + factor * share))
+    double binomialGain = -(count + controlCount) * FastLog.log(1 - share + factor * share);
+    return (count * FastLog.log(factor) + Math.min(binomialGain, (1 - factor) * usualCount))
         / DISPERSION;
   }
 
-  /** Returns the count that the controls predict. */
+  /** Returns the count that the controls predict, up to the usual one. */
   double estimateExpectedCount() {
-    return usualControlCount > 0 ? usualCount * controlCount / usualControlCount : 0;
+    return usualControlCount > 0 ? usualCount * Math.min(1, controlCount / usualControlCount) : 0;
   }
 
   double estimateFactor() {

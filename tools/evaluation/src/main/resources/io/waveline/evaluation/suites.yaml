@@ -384,7 +384,12 @@ suites:
       duration_s: 720
       events:
         - {type: operations, repeat: 600, start_s: 90, every_s: 0.9}
-    # Sampled packets raise alarms only between switches, so these kinds are the possible false alarms.
+    sampled-real-week:
+      extends: sampled-redundant
+      duration_s: 420
+      events:
+        - {type: operations, repeat: 400, start_s: 80, every_s: 0.7}
+    # The kinds that load or drain links between switches.
     sampled-core-events:
       extends: sampled
       duration_s: 600
