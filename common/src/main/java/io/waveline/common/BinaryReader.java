@@ -107,8 +107,10 @@ public final class BinaryReader {
   }
 
   public <T> List<T> readList(Function<BinaryReader, T> decoder) {
-    List<T> elements = new ArrayList<>();
-    for (int remaining = readVarInt(); remaining > 0; remaining--) {
+    int count = readVarInt();
+    // Malformed data must not allocate more than its own size.
+    List<T> elements = new ArrayList<>(Math.min(count, getRemaining() / Integer.BYTES));
+    for (int remaining = count; remaining > 0; remaining--) {
       elements.add(decoder.apply(this));
     }
     return elements;

@@ -92,7 +92,9 @@ public final class BinaryWriter {
 
   public <T> BinaryWriter writeList(Collection<T> elements, BiConsumer<T, BinaryWriter> encoder) {
     writeVarLong(elements.size());
-    elements.forEach(element -> encoder.accept(element, this));
+    if (!elements.isEmpty()) {
+      elements.forEach(element -> encoder.accept(element, this));
+    }
     return this;
   }
 

@@ -54,9 +54,19 @@ final class ActivityModel {
   final Source source;
 
   /** Share of the samples of each phase that had a message, scaled to {@link #FULL_ACTIVITY}. */
-  private final int[] activity = new int[CYCLE_SECONDS];
+  private final short[] activity = new short[CYCLE_SECONDS];
 
-  private final int[] sampleCounts = new int[CYCLE_SECONDS];
+  private final byte[] sampleCounts = new byte[CYCLE_SECONDS];
+
+  // Derived from the two arrays by summarizePhases.
+  private int sampledPhaseCount;
+  private boolean hasPaused;
+
+  /** One phase has too few samples for a likelihood, so all that were ever active are pooled. */
+  private int pooledSampleCount;
+
+  private double idleSampleCount;
+
   float recordsPerActiveSecond;
   float longTermRecords;
   float messagesPerActiveSecond;
@@ -190,8 +200,8 @@ final class ActivityModel {
       return 1;
     }
     double pooled =
-        (countIdleSamples() + PRIOR_SAMPLE_COUNT * trend.idleShare())
-            / (countPooledSamples() + PRIOR_SAMPLE_COUNT);
+        (idleSampleCount + PRIOR_SAMPLE_COUNT * trend.idleShare())
+            / (pooledSampleCount + PRIOR_SAMPLE_COUNT);
     if (sendsContinuously(trend)) {
       return pooled;
     }
@@ -205,21 +215,21 @@ final class ActivityModel {
    * with several messages a second, or like nearly all other sources.
    */
   boolean sendsContinuously(FabricTrend trend) {
-    long phaseCount = Arrays.stream(sampleCounts).filter(count -> count > 0).count();
+
     return !hasPaused()
-        && (phaseCount == CYCLE_SECONDS
-            || (phaseCount > MAX_FLUSH_SECONDS
+        && (sampledPhaseCount == CYCLE_SECONDS
+            || (sampledPhaseCount > MAX_FLUSH_SECONDS
                 && (hasDivisibleSeconds() || trend.arePausesRare())));
   }
 
   boolean hasWholeCycle() {
-    return Arrays.stream(sampleCounts).allMatch(count -> count > 0);
+    return sampledPhaseCount == CYCLE_SECONDS;
   }
 
   /** Returns one more than the longest run of observed phases without any message. */
   int getIntervalSeconds() {
     int longestRun = 0;
-    for (int second = 0, run = 0; second < 2 * CYCLE_SECONDS; second++) {
+    for (int second = 0, run = 0; hasPaused && second < 2 * CYCLE_SECONDS; second++) {
       run = isSampled(second) && activity[second % CYCLE_SECONDS] == 0 ? run + 1 : 0;
       longestRun = Math.max(longestRun, run);
     }
@@ -227,12 +237,7 @@ final class ActivityModel {
   }
 
   boolean hasPaused() {
-    for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
-      if (sampleCounts[phase] > 0 && activity[phase] < FULL_ACTIVITY) {
-        return true;
-      }
-    }
-    return false;
+    return hasPaused;
   }
 
   /** Returns the share of seconds without a message, in the phases that were ever active. */
@@ -240,8 +245,8 @@ final class ActivityModel {
     double idleSamples = 0.5;
     double pooledSamples = 1;
     for (ActivityModel model : models) {
-      idleSamples += model.countIdleSamples();
-      pooledSamples += model.countPooledSamples();
+      idleSamples += model.idleSampleCount;
+      pooledSamples += model.pooledSampleCount;
     }
     return idleSamples / pooledSamples;
   }
@@ -250,7 +255,7 @@ final class ActivityModel {
    * Returns the share of its own seconds without a message, in the phases that were ever active.
    */
   double getIdleShare() {
-    return countIdleSamples() / (countPooledSamples() + 1);
+    return idleSampleCount / (pooledSampleCount + 1);
   }
 
   /** Returns whether a second has several messages, so that a part of it can be lost. */
@@ -258,21 +263,18 @@ final class ActivityModel {
     return messagesPerActiveSecond >= 2;
   }
 
-  /** One phase has too few samples for a likelihood, so all that were ever active are pooled. */
-  private int countPooledSamples() {
-    int count = 0;
-    for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
-      count += activity[phase] > 0 ? sampleCounts[phase] : 0;
-    }
-    return count;
-  }
-
-  private double countIdleSamples() {
+  private void summarizePhases() {
+    sampledPhaseCount = 0;
+    pooledSampleCount = 0;
+    hasPaused = false;
     int activeSamples = 0;
     for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
+      sampledPhaseCount += sampleCounts[phase] > 0 ? 1 : 0;
+      pooledSampleCount += activity[phase] > 0 ? sampleCounts[phase] : 0;
+      hasPaused |= sampleCounts[phase] > 0 && activity[phase] < FULL_ACTIVITY;
       activeSamples += sampleCounts[phase] * activity[phase];
     }
-    return countPooledSamples() - (double) activeSamples / FULL_ACTIVITY;
+    idleSampleCount = pooledSampleCount - (double) activeSamples / FULL_ACTIVITY;
   }
 
   /**
@@ -343,8 +345,8 @@ final class ActivityModel {
   private void learnActivity(ExporterObservation observation, long windowSecond) {
     boolean isNew = isIdle();
     if (isNew) {
-      Arrays.fill(activity, 0);
-      Arrays.fill(sampleCounts, 0);
+      Arrays.fill(activity, (short) 0);
+      Arrays.fill(sampleCounts, (byte) 0);
       idleTimeoutSeconds = 0;
     }
     int firstSecond =
@@ -358,6 +360,7 @@ final class ActivityModel {
         addSample(Math.floorMod(windowSecond + second, CYCLE_SECONDS), isActive);
       }
     }
+    summarizePhases();
     double weight = isNew ? 1 : VOLUME_WEIGHT;
     messagesPerActiveSecond +=
         (float) (weight * (observation.messageRate - messagesPerActiveSecond));
@@ -428,12 +431,13 @@ final class ActivityModel {
   }
 
   private void addSample(int phase, boolean isActive) {
-    sampleCounts[phase] = Math.min(MAX_SAMPLE_COUNT, sampleCounts[phase] + 1);
+    sampleCounts[phase] = (byte) Math.min(MAX_SAMPLE_COUNT, sampleCounts[phase] + 1);
     // Rounding toward the sample lets the mean reach both ends of its range.
     activity[phase] +=
-        isActive
-            ? Math.ceilDiv(FULL_ACTIVITY - activity[phase], sampleCounts[phase])
-            : Math.floorDiv(-activity[phase], sampleCounts[phase]);
+        (short)
+            (isActive
+                ? Math.ceilDiv(FULL_ACTIVITY - activity[phase], sampleCounts[phase])
+                : Math.floorDiv(-activity[phase], sampleCounts[phase]));
   }
 
   void writeTo(BinaryWriter writer) {
@@ -478,9 +482,11 @@ final class ActivityModel {
     model.hasEndedSurge = (changedPhases & ENDED_SURGE_BIT) != 0;
     for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
       boolean isChanged = (changedPhases & 1 << phase) != 0;
-      model.activity[phase] = isChanged ? reader.readByte() : model.activity[phase - 1];
-      model.sampleCounts[phase] = isChanged ? reader.readByte() : model.sampleCounts[phase - 1];
+      model.activity[phase] = isChanged ? (short) reader.readByte() : model.activity[phase - 1];
+      model.sampleCounts[phase] =
+          isChanged ? (byte) reader.readByte() : model.sampleCounts[phase - 1];
     }
+    model.summarizePhases();
     float recent = reader.readFloat();
     float longTerm = reader.readFloat();
     if (longTerm > 0 && Math.max(recent, longTerm) <= MAX_VOLUME) {

@@ -9,10 +9,9 @@ import io.waveline.window.verdict.InputProblem;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sums the exporters' estimates into a window's coverage and exporter report. */
 final class CoverageBuilder {
@@ -23,6 +22,7 @@ final class CoverageBuilder {
 
   /** The sum over one exporter's sources. */
   private static final class Totals {
+    final IpAddress address;
     int device;
     long recordCount;
     long droppedCount;
@@ -34,6 +34,10 @@ final class CoverageBuilder {
     boolean hasConstantSequence;
     boolean hasIrregularSequence;
 
+    Totals(IpAddress address) {
+      this.address = address;
+    }
+
     boolean hidesLoss() {
       return hasConstantSequence || hasIrregularSequence;
     }
@@ -41,7 +45,7 @@ final class CoverageBuilder {
 
   private final Topology topology;
   private final MaintainedLinks maintained;
-  private final Map<IpAddress, Totals> exporters = new LinkedHashMap<>();
+
   private final float[] recordCountByDevice;
   private final float[] missingRecordsByDevice;
   private final BitSet seenDevices = new BitSet();
@@ -49,6 +53,10 @@ final class CoverageBuilder {
   private final List<Entry> lossy = new ArrayList<>();
   private final List<Entry> unknown = new ArrayList<>();
   private final InputProblem.Collector problems = new InputProblem.Collector();
+
+  /** Of the exporter whose sources are being added. */
+  private @Nullable Totals totals;
+
   private long recordCount;
   private long maintainedRecordCount;
   private double missingRecords;
@@ -62,8 +70,12 @@ final class CoverageBuilder {
     missingRecordsByDevice = new float[topology.getSwitchCount()];
   }
 
+  /** The sources of one exporter are added in a row. */
   void addSource(ActivityModel model, ExporterObservation observation, double lostRecords) {
-    Totals totals = exporters.computeIfAbsent(model.source.address(), _ -> new Totals());
+    if (totals == null || totals.address.compareTo(model.source.address()) != 0) {
+      finishExporter();
+      totals = new Totals(model.source.address());
+    }
     totals.device = observation.device;
     totals.recordCount += observation.recordCount;
     totals.droppedCount += observation.droppedSampleCount;
@@ -84,7 +96,11 @@ final class CoverageBuilder {
     }
   }
 
-  private void addExporter(IpAddress address, Totals totals) {
+  private void finishExporter() {
+    if (totals == null) {
+      return;
+    }
+    IpAddress address = totals.address;
     if (maintained.containsDevice(totals.device)) {
       maintainedRecordCount += totals.recordCount;
       recordCountByDevice[totals.device] = (float) totals.recordCount;
@@ -142,7 +158,7 @@ final class CoverageBuilder {
   }
 
   WindowCoverage build() {
-    exporters.forEach(this::addExporter);
+    finishExporter();
     int[] neverSeen =
         IntStream.range(0, topology.getSwitchCount())
             .filter(

@@ -1,108 +1,76 @@
 package io.waveline.coverage;
 
-import io.waveline.common.BinaryReader;
-import io.waveline.common.IpAddress;
-import io.waveline.coverage.SourceAssignment.Delivery;
-import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.TransitSearch;
+import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
-import io.waveline.window.checkpoint.Section;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 
 /** The coverage part of the checkpoint, and the step that advances it by one window. */
 public final class CoverageEstimator {
-  /** How long a transient stream, or an exporter outside the inventory, is remembered. */
-  private static final int STREAM_TIMEOUT_SECONDS = 600;
 
   /** Weight, in messages, of the fabric's datagram loss rate in one exporter's. */
   private static final double PRIOR_MESSAGE_COUNT = 5;
 
   private static final double MAX_LOSS_RATE = 0.9;
 
-  /**
-   * It has the sequence numbers that must not be counted again, so a new version must migrate it.
-   */
-  private static final Section STREAMS = new Section("streams", 5);
-
-  private static final Section ACTIVITY = new Section("exporter_activity", 2);
-
-  private final List<StreamModel> streams = new ArrayList<>();
-  private final Map<Source, ActivityModel> models = new LinkedHashMap<>();
+  private final ExporterStates states = new ExporterStates();
   private final IdleRacks idleRacks = new IdleRacks();
   private final CounterLoss counterLoss = new CounterLoss();
-
-  /** The models in their order, with one observation for each. */
-  private record Sources(
-      List<ActivityModel> models,
-      List<ExporterObservation> observations,
-      Map<IpAddress, List<PeerGroup.Peer>> byAddress) {}
 
   /** Creates the state before the first window. */
   public CoverageEstimator() {}
 
   public static CoverageEstimator readFrom(Checkpoint checkpoint) {
     CoverageEstimator estimator = new CoverageEstimator();
-    estimator.streams.addAll(readAnyVersion(checkpoint, STREAMS, StreamModel::readFrom));
-    readAnyVersion(checkpoint, ACTIVITY, ActivityModel::readFrom)
-        .forEach(model -> estimator.models.put(model.source, model));
+    estimator.states.readFrom(checkpoint);
     estimator.idleRacks.readFrom(checkpoint);
     estimator.counterLoss.readFrom(checkpoint);
     return estimator;
   }
 
-  private static <T> List<T> readAnyVersion(
-      Checkpoint checkpoint, Section latest, BiFunction<BinaryReader, Integer, T> readElement) {
-    List<T> elements = new ArrayList<>();
-    for (int version = 1; version <= latest.version(); version++) {
-      Section section = new Section(latest.name(), version);
-      checkpoint
-          .readSection(
-              section, reader -> reader.readList(_ -> readElement.apply(reader, section.version())))
-          .ifPresent(elements::addAll);
-    }
-    return elements;
-  }
-
   public void writeTo(Checkpoint checkpoint) {
-    checkpoint.writeSection(STREAMS, writer -> writer.writeList(streams, StreamModel::writeTo));
-    checkpoint.writeSection(
-        ACTIVITY, writer -> writer.writeList(models.values(), ActivityModel::writeTo));
+    states.writeTo(checkpoint);
     idleRacks.writeTo(checkpoint);
     counterLoss.writeTo(checkpoint);
   }
 
   public CountedSequences getCountedSequences() {
     CountedSequences counted = new CountedSequences();
-    streams.forEach(stream -> stream.addCountedRuns(counted));
+    states
+        .getStates()
+        .forEach(state -> state.streams.forEach(stream -> stream.addCountedRuns(counted)));
     return counted;
   }
 
   /** Estimates the window's coverage from {@code tallies}, which are sorted by stream. */
   public WindowCoverage advance(
       WindowContext context, List<StreamTally> tallies, RemoteRecords remoteRecords) {
+    return advance(context, tallies, remoteRecords, Parallelism.NONE);
+  }
+
+  public WindowCoverage advance(
+      WindowContext context,
+      List<StreamTally> tallies,
+      RemoteRecords remoteRecords,
+      Parallelism parallelism) {
     long windowSecond = context.startMs() / 1000;
-    models.keySet().removeIf(source -> isRetired(source.address(), context));
-    Sources sources = observeSources(tallies, context.topology(), windowSecond);
-    List<ActivityModel> exporters = sources.models;
-    List<ExporterObservation> observations = sources.observations;
-    Map<IpAddress, List<PeerGroup.Peer>> sourcesByAddress = sources.byAddress;
+    states.observeWindow(tallies, context, parallelism);
+    MovedTraffic.removeMovedSources(context.topology(), states.getStates(), windowSecond);
+    List<ActivityModel> exporters = new ArrayList<>(states.getStates().size());
+    List<ExporterObservation> observations = new ArrayList<>(states.getStates().size());
     TransitSearch transit = new TransitSearch(context.routing());
-    for (int index = 0; index < exporters.size(); index++) {
-      checkContinuity(exporters.get(index), observations.get(index));
-      locateSource(exporters.get(index), observations.get(index), context, transit);
+    for (ExporterState state : states.getStates()) {
+      for (PeerGroup.Peer source : state.sources) {
+        checkContinuity(source.model(), source.observation());
+        locateSource(source.model(), source.observation(), context, transit);
+        exporters.add(source.model());
+        observations.add(source.observation());
+      }
     }
-    idleRacks.updateModels(context.topology(), windowSecond, sourcesByAddress, remoteRecords);
+    idleRacks.updateModels(context.topology(), windowSecond, states, remoteRecords);
     correctForLoss(observations);
     counterLoss.addTrailingLoss(observations);
     VolumeForecast forecast = new VolumeForecast(context.topology(), exporters, observations);
@@ -117,7 +85,7 @@ public final class CoverageEstimator {
       observation.profile = forecast.getGroup(observation).profile;
       exporters.get(index).discountEndedSurge(observation);
     }
-    idleRacks.correctForecasts(sourcesByAddress, remoteRecords.volumes);
+    idleRacks.correctForecasts(states.getStates(), remoteRecords.volumes);
     FabricTrend trend = FabricTrend.estimate(exporters, observations, windowSecond);
     ShortHistory shortHistory = new ShortHistory(exporters, observations, trend);
     List<TailEstimate> tails = createTails(exporters, observations, windowSecond, trend);
@@ -140,7 +108,7 @@ public final class CoverageEstimator {
       missingRecords += shortHistory.estimateRecords(exporter, observation, windowSecond);
       builder.addSource(exporter, observation, missingRecords);
     }
-    removeExpired(context);
+    states.getStates().forEach(state -> state.removeExpired(context.settings()));
     return builder.build();
   }
 
@@ -150,7 +118,7 @@ public final class CoverageEstimator {
       ExporterObservation observation,
       WindowContext context,
       TransitSearch transit) {
-    observation.device = context.topology().findSwitch(model.source.address());
+
     observation.isInMaintenance = context.getMaintainedLinks().containsDevice(observation.device);
     boolean hasTail = observation.getTailSecond() < ActivityModel.WINDOW_SECONDS;
     if (observation.device != Topology.NONE && (hasTail || !model.wasRouted)) {
@@ -199,154 +167,11 @@ public final class CoverageEstimator {
     return tails;
   }
 
-  /** Also adds the models of new sources, and removes those of moved ones. */
-  private Sources observeSources(List<StreamTally> tallies, Topology topology, long windowSecond) {
-    Map<Source, ExporterObservation> observations = observeStreams(tallies);
-    Sources sources = alignWithModels(observations);
-    List<Source> moved = MovedTraffic.findMovedSources(topology, sources.byAddress, windowSecond);
-    moved.forEach(models::remove);
-    return moved.isEmpty() ? sources : alignWithModels(observations);
-  }
-
-  /** Returns the streams of the few exporters that have several. */
-  private Map<IpAddress, List<StreamModel>> groupSiblingStreams() {
-    Map<IpAddress, List<StreamModel>> streamsByAddress = new HashMap<>();
-    Set<IpAddress> addresses = HashSet.newHashSet(streams.size());
-    for (StreamModel stream : streams) {
-      if (!addresses.add(stream.key.exporter())) {
-        streamsByAddress.putIfAbsent(stream.key.exporter(), new ArrayList<>());
-      }
-    }
-    if (!streamsByAddress.isEmpty()) {
-      for (StreamModel stream : streams) {
-        List<StreamModel> siblings = streamsByAddress.get(stream.key.exporter());
-        if (siblings != null) {
-          siblings.add(stream);
-        }
-      }
-    }
-    return streamsByAddress;
-  }
-
-  private Map<Source, ExporterObservation> observeStreams(List<StreamTally> tallies) {
-    List<Delivery> deliveries = matchTallies(tallies);
-    Map<IpAddress, List<StreamModel>> streamsByAddress = groupSiblingStreams();
-    Set<IpAddress> dividedAddresses =
-        models.keySet().stream()
-            .filter(source -> source.index() > 0)
-            .map(Source::address)
-            .collect(Collectors.toSet());
-    deliveries.stream()
-        .filter(
-            delivery ->
-                streamsByAddress.containsKey(delivery.tally().key.exporter())
-                    || dividedAddresses.contains(delivery.tally().key.exporter()))
-        .collect(Collectors.groupingBy(delivery -> delivery.tally().key.exporter()))
-        .forEach(
-            (address, own) -> {
-              List<StreamModel> ownStreams =
-                  streamsByAddress.getOrDefault(address, List.of(own.getFirst().stream()));
-              if (ownStreams.stream().filter(StreamModel::isEstablished).count() > 1
-                  || dividedAddresses.contains(address)) {
-                new SourceAssignment(ownStreams, own, models).assignSources();
-              }
-            });
-    Map<Source, ExporterObservation> observations = HashMap.newHashMap(models.size());
-    for (Delivery delivery : deliveries) {
-      StreamModel stream = delivery.stream();
-      StreamTally tally = delivery.tally();
-      // A stream of counter samples alone says nothing about flow export.
-      boolean isFlowExport =
-          tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS
-              || tally.activeMessageCount > 0
-              || stream.hasCarriedRecords();
-      // A transient stream says nothing about the other streams of its source.
-      boolean representsSource =
-          stream.isEstablished()
-              || streamsByAddress.getOrDefault(tally.key.exporter(), List.of()).stream()
-                  .filter(other -> other.sourceIndex == stream.sourceIndex)
-                  .allMatch(other -> other.hasCarriedRecords() == other.equals(stream));
-      stream.observe(
-          tally,
-          representsSource,
-          isFlowExport
-              ? observations.computeIfAbsent(stream.getSource(), _ -> new ExporterObservation())
-              : new ExporterObservation());
-    }
-    observations.keySet().stream()
-        .filter(source -> !models.containsKey(source))
-        .sorted()
-        .forEachOrdered(source -> models.put(source, new ActivityModel(source)));
-    return observations;
-  }
-
-  private List<Delivery> matchTallies(List<StreamTally> tallies) {
-    Map<StreamKey, ExporterStreams> groups = LinkedHashMap.newLinkedHashMap(streams.size());
-    for (StreamModel stream : streams) {
-      stream.advanceWindow();
-      groups
-          .computeIfAbsent(stream.key.toProtocolKey(), _ -> new ExporterStreams())
-          .models
-          .add(stream);
-    }
-
-    List<Delivery> deliveries = new ArrayList<>();
-    for (List<StreamTally> group : StreamTally.groupByProtocol(tallies)) {
-      deliveries.addAll(
-          groups
-              .computeIfAbsent(group.getFirst().key.toProtocolKey(), _ -> new ExporterStreams())
-              .matchTallies(group, models::remove));
-    }
-    streams.clear();
-    groups.values().forEach(group -> streams.addAll(group.models));
-    return deliveries;
-  }
-
-  /**
-   * Returns whether the inventory expects no records from a switch, because it has been removed or
-   * has no sampling mode. Such a switch keeps no history, so its silence is not loss.
-   */
-  private static boolean isRetired(IpAddress address, WindowContext context) {
-    int device = context.topology().findSwitch(address);
-    return device == Topology.NONE
-        ? context.previousTopology().findSwitch(address) != Topology.NONE
-        : context.topology().getDevice(device).samplingMode() == SamplingMode.NONE;
-  }
-
-  private Sources alignWithModels(Map<Source, ExporterObservation> bySource) {
-    List<ActivityModel> exporters = List.copyOf(models.values());
-    List<ExporterObservation> observations = new ArrayList<>(exporters.size());
-    for (ActivityModel model : exporters) {
-      observations.add(
-          Objects.requireNonNullElseGet(bySource.get(model.source), ExporterObservation::new));
-    }
-    return new Sources(exporters, observations, IdleRacks.groupSources(exporters, observations));
-  }
-
   private static void checkContinuity(ActivityModel model, ExporterObservation observation) {
     model.checkEarlierLoss(observation);
     if (observation.messageCount > 0 && !observation.isContinuous && model.isSilent()) {
       // A silent exporter that returns with new sequence numbers has rebooted.
       observation.addUnboundedOutage();
     }
-  }
-
-  /** An established stream is kept, because its next sequence number can prove an idle period. */
-  private void removeExpired(WindowContext context) {
-    streams.removeIf(
-        stream ->
-            stream.getIdleSeconds() > STREAM_TIMEOUT_SECONDS
-                && (!stream.isEstablished()
-                    || stream.getIdleSeconds()
-                        > getTimeoutSeconds(stream.key.exporter(), context)));
-    models
-        .values()
-        .removeIf(model -> model.idleSeconds > getTimeoutSeconds(model.source.address(), context));
-  }
-
-  private static long getTimeoutSeconds(IpAddress address, WindowContext context) {
-    return context.topology().findSwitch(address) == Topology.NONE
-        ? STREAM_TIMEOUT_SECONDS
-        : context.settings().silentExporterTimeoutMs() / 1000;
   }
 }

@@ -18,19 +18,27 @@ final class ExporterStreams {
   /** A stream may lose this many messages while it moves to a new port. */
   private static final int MAX_MOVE_GAP_MESSAGES = 64;
 
-  final List<StreamModel> models = new ArrayList<>(1);
+  private final List<StreamModel> models;
+
+  /** Changes {@code models} in place. */
+  ExporterStreams(List<StreamModel> models) {
+    this.models = models;
+  }
 
   /**
-   * Returns the stream of each counter in {@code tallies}, which are sorted by domain and port.
+   * Adds to {@code deliveries} the stream of each counter in {@code tallies}, which are sorted by
+   * domain and port.
    *
    * @param onJoined receives each source whose stream has turned out to be part of another one
    */
-  List<Delivery> matchTallies(List<StreamTally> tallies, Consumer<Source> onJoined) {
+  void matchTallies(
+      List<StreamTally> tallies, Consumer<Source> onJoined, List<Delivery> deliveries) {
     if (tallies.size() == 1 && models.size() == 1 && findModel(tallies.getFirst()) != null) {
-      return List.of(new Delivery(models.getFirst(), tallies.getFirst()));
+      deliveries.add(new Delivery(models.getFirst(), tallies.getFirst()));
+      return;
     }
     List<StreamModel> previousModels = List.copyOf(models);
-    List<Delivery> deliveries = new ArrayList<>(1);
+
     for (StreamTally tally : joinStreams(tallies)) {
       StreamModel model = findModel(tally);
       if (model == null) {
@@ -45,7 +53,6 @@ final class ExporterStreams {
         onJoined.accept(model.getSource());
       }
     }
-    return deliveries;
   }
 
   /** An idle exporter that restarts on a new port sends no record by which to recognize it. */

@@ -1,5 +1,6 @@
 package io.waveline.coverage;
 
+import io.waveline.common.OrderStatistics;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +105,6 @@ final class HiddenLoss {
   }
 
   static double findMedian(DoubleStream values) {
-    double[] sorted = values.sorted().toArray();
-    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+    return OrderStatistics.selectMedian(values.toArray());
   }
 }

@@ -4,114 +4,98 @@ import io.waveline.common.IpAddress;
 import io.waveline.coverage.PeerGroup.Peer;
 import io.waveline.fabric.Topology;
 import io.waveline.window.checkpoint.Checkpoint;
-import io.waveline.window.checkpoint.Section;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.function.Predicate;
 
 /** Begins and ends the idle periods of the racks' sources by each rack's {@link RackTraffic}. */
 final class IdleRacks {
-  private static final Section SECTION = new Section("rack_traffic", 3);
 
   /** The sample may have fewer records for at most {@link #MAX_MISSED_SHARE} of the busy racks. */
   private static final int MIN_BUSY_RECORD_COUNT = 3;
 
   private static final double MAX_MISSED_SHARE = 0.02;
 
-  private final Map<IpAddress, RackTraffic> racks = new LinkedHashMap<>();
   private final SurgeResponse surgeResponse = new SurgeResponse();
 
   void readFrom(Checkpoint checkpoint) {
     surgeResponse.readFrom(checkpoint);
-    checkpoint
-        .readAnyVersion(
-            SECTION,
-            (reader, version) -> reader.readList(_ -> RackTraffic.readFrom(reader, version)))
-        .ifPresent(list -> list.forEach(rack -> racks.put(rack.address, rack)));
   }
 
   void writeTo(Checkpoint checkpoint) {
     surgeResponse.writeTo(checkpoint);
-    checkpoint.writeSection(
-        SECTION, writer -> writer.writeList(racks.values(), RackTraffic::writeTo));
-  }
-
-  static Map<IpAddress, List<Peer>> groupSources(
-      List<ActivityModel> models, List<ExporterObservation> observations) {
-    Map<IpAddress, List<Peer>> exporters = LinkedHashMap.newLinkedHashMap(models.size());
-    for (int index = 0; index < models.size(); index++) {
-      exporters
-          .computeIfAbsent(models.get(index).source.address(), _ -> new ArrayList<>(1))
-          .add(new Peer(models.get(index), observations.get(index)));
-    }
-    return exporters;
   }
 
   /** See {@link RackSurge#advanceWindow}. */
-  void correctForecasts(Map<IpAddress, List<Peer>> exporters, RemoteVolumes volumes) {
-    racks.forEach(
-        (address, rack) ->
-            rack.surge.advanceWindow(
-                Objects.requireNonNull(exporters.get(address)), volumes, surgeResponse));
+  void correctForecasts(List<ExporterState> exporters, RemoteVolumes volumes) {
+    for (ExporterState exporter : exporters) {
+      if (exporter.rack != null) {
+        exporter.rack.surge.advanceWindow(exporter.sources, volumes, surgeResponse);
+      }
+    }
   }
 
   void updateModels(
-      Topology topology,
-      long windowSecond,
-      Map<IpAddress, List<Peer>> exporters,
-      RemoteRecords remoteRecords) {
-    racks.keySet().retainAll(exporters.keySet());
-    boolean isRepresentative = isRepresentative(remoteRecords, exporters);
-    exporters.forEach(
-        (address, sources) -> {
-          int device = sources.getFirst().observation().device;
-          RemoteRecords.Sample sample = remoteRecords.getSample(device);
-          if (sample.count() == 0 && !racks.containsKey(address)) {
-            return;
-          }
-          RackTraffic rack = racks.computeIfAbsent(address, RackTraffic::new);
-          boolean isIdle = false;
-          if (hasRecords(sources)) {
-            rack.learnWitness(sample, topology);
-          } else if ((isRepresentative || isIdle(sources))
-              && rack.hasStopped(
-                  sample,
-                  witness ->
-                      isDelivering(exporters.getOrDefault(witness, List.of()), windowSecond))) {
-            isIdle = true;
-            sources.forEach(source -> source.model().extendIdlePeriod());
-          } else if (sources.stream().anyMatch(source -> source.observation().isReporting)) {
-            isIdle = isIdle(sources);
-          } else if (rack.hasReturned(sample, remoteRecords.getTotalCount())) {
-            sources.forEach(source -> source.model().endIdlePeriod());
-          }
-          if (sample.count() >= MIN_BUSY_RECORD_COUNT
-              && !isIdle
-              && !hasRecords(sources)
-              && isLongSilent(sources)) {
-            // Its traffic has outlasted its export, so the end of some flows proves nothing later.
-            rack.clearWitnesses();
-          }
-          rack.learnShare(sample, remoteRecords.getTotalCount(), isIdle);
-        });
+      Topology topology, long windowSecond, ExporterStates exporters, RemoteRecords remoteRecords) {
+    boolean isRepresentative = isRepresentative(remoteRecords, exporters.getStates());
+    Predicate<IpAddress> isDelivering =
+        witness -> isDelivering(exporters.findSources(witness), windowSecond);
+    for (ExporterState exporter : exporters.getStates()) {
+      RemoteRecords.Sample sample = remoteRecords.getSample(exporter.device);
+      if (exporter.sources.isEmpty()) {
+        exporter.rack = null;
+      } else if (exporter.rack == null && sample.count() > 0) {
+        exporter.rack = new RackTraffic(exporter.address);
+      }
+      RackTraffic rack = exporter.rack;
+      if (rack == null) {
+        continue;
+      }
+      boolean isIdle = false;
+      if (hasRecords(exporter.sources)) {
+        rack.learnWitness(sample, topology);
+      } else {
+        boolean hasStopped =
+            (isRepresentative || isIdle(exporter.sources)) && rack.hasStopped(sample, isDelivering);
+        isIdle =
+            updateIdlePeriods(
+                exporter.sources,
+                hasStopped,
+                rack.hasReturned(sample, remoteRecords.getTotalCount()));
+        if (sample.count() >= MIN_BUSY_RECORD_COUNT && !isIdle && isLongSilent(exporter.sources)) {
+          // Its traffic has outlasted its export, so the end of some flows proves nothing later.
+          rack.clearWitnesses();
+        }
+      }
+      rack.learnShare(sample, remoteRecords.getTotalCount(), isIdle);
+    }
+  }
+
+  /** Returns whether a rack whose {@code sources} delivered no records is idle. */
+  private static boolean updateIdlePeriods(
+      List<Peer> sources, boolean hasStopped, boolean hasReturned) {
+    if (hasStopped) {
+      sources.forEach(source -> source.model().extendIdlePeriod());
+      return true;
+    }
+    if (sources.stream().anyMatch(source -> source.observation().isReporting)) {
+      return isIdle(sources);
+    }
+    if (hasReturned) {
+      sources.forEach(source -> source.model().endIdlePeriod());
+    }
+    return false;
   }
 
   /** An incast, or the order of an exporter's records, can keep busy racks out of the sample. */
-  private boolean isRepresentative(
-      RemoteRecords remoteRecords, Map<IpAddress, List<Peer>> exporters) {
+  private static boolean isRepresentative(
+      RemoteRecords remoteRecords, List<ExporterState> exporters) {
     int busyCount = 0;
     int missedCount = 0;
-    for (RackTraffic rack : racks.values()) {
-      List<Peer> sources = exporters.getOrDefault(rack.address, List.of());
-      if (rack.wasBusy && hasRecords(sources)) {
+    for (ExporterState exporter : exporters) {
+      if (exporter.rack != null && exporter.rack.wasBusy && hasRecords(exporter.sources)) {
         busyCount++;
         missedCount +=
-            remoteRecords.getSample(sources.getFirst().observation().device).count()
-                    < MIN_BUSY_RECORD_COUNT
-                ? 1
-                : 0;
+            remoteRecords.getSample(exporter.device).count() < MIN_BUSY_RECORD_COUNT ? 1 : 0;
       }
     }
     return missedCount <= MAX_MISSED_SHARE * busyCount;

@@ -3,15 +3,13 @@ package io.waveline.coverage;
 import static io.waveline.coverage.ActivityModel.CYCLE_SECONDS;
 import static io.waveline.coverage.ActivityModel.WINDOW_SECONDS;
 
-import io.waveline.common.IpAddress;
+import io.waveline.common.OrderStatistics;
 import io.waveline.coverage.PeerGroup.Peer;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Finds the sources whose flows have moved to another source of their exporter, as in a failover.
@@ -25,34 +23,34 @@ final class MovedTraffic {
   private MovedTraffic() {}
 
   /** Also advances the balances of the models by the window. */
-  static List<Source> findMovedSources(
-      Topology topology, Map<IpAddress, List<Peer>> exporters, long windowSecond) {
-    Int2ObjectMap<List<List<Peer>>> groups = new Int2ObjectOpenHashMap<>();
-    exporters.forEach(
-        (address, siblings) ->
-            groups
-                .computeIfAbsent(
-                    VolumeForecast.getGroupKey(topology, topology.findSwitch(address)),
-                    (int _) -> new ArrayList<>())
-                .add(siblings));
-    List<Source> moved = new ArrayList<>();
-    groups.values().forEach(peers -> addMovedPeers(peers, windowSecond, moved));
-    return moved;
+  static void removeMovedSources(
+      Topology topology, List<ExporterState> exporters, long windowSecond) {
+    Int2ObjectMap<List<ExporterState>> groups = new Int2ObjectOpenHashMap<>();
+    for (ExporterState exporter : exporters) {
+      groups
+          .computeIfAbsent(
+              VolumeForecast.getGroupKey(topology, exporter.device), (int _) -> new ArrayList<>())
+          .add(exporter);
+    }
+    groups.values().forEach(peers -> removeMovedPeers(peers, windowSecond));
   }
 
-  private static void addMovedPeers(
-      List<List<Peer>> exporters, long windowSecond, List<Source> moved) {
+  private static void removeMovedPeers(List<ExporterState> exporters, long windowSecond) {
     double[] changes =
         exporters.stream()
-            .mapToDouble(siblings -> measureChange(siblings, windowSecond))
+            .mapToDouble(exporter -> measureChange(exporter.sources, windowSecond))
             .filter(change -> change > 0)
             .toArray();
     // A fall of the others' records may be their loss, so only a rise counts.
     double change =
         changes.length < PeerGroup.MIN_PEER_COUNT
             ? 1
-            : Math.max(1, HiddenLoss.findMedian(Arrays.stream(changes)));
-    exporters.forEach(siblings -> moved.addAll(findMovedSiblings(siblings, change)));
+            : Math.max(1, OrderStatistics.selectMedian(changes));
+    for (ExporterState exporter : exporters) {
+      for (Source source : findMovedSiblings(exporter.sources, change)) {
+        exporter.removeSource(source);
+      }
+    }
   }
 
   /**

@@ -2,6 +2,7 @@ package io.waveline.coverage;
 
 import static io.waveline.coverage.ActivityModel.WINDOW_SECONDS;
 
+import io.waveline.common.OrderStatistics;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,8 +48,8 @@ final class PeerGroup {
     double nextRecent = 0;
     double longTerm = 0;
     double nextLongTerm = 0;
-    DoubleArrayList ratios = new DoubleArrayList();
-    DoubleArrayList excesses = new DoubleArrayList();
+    DoubleArrayList ratios = new DoubleArrayList(peers.size());
+    DoubleArrayList excesses = new DoubleArrayList(peers.size());
     for (Peer peer : peers) {
       double volume = peer.observation.getVolume() / getMeanProfile(peer.observation);
       regression.addPeer(peer.model, volume);
@@ -60,12 +61,14 @@ final class PeerGroup {
       nextRecent += peer.model.computeNextRecent(volume);
       longTerm += peer.model.longTermRecords;
       nextLongTerm += peer.model.computeNextLongTerm(volume);
+    }
+    if (!peers.isEmpty()) {
       recentGrowth = nextRecent / recent;
       longTermGrowth = nextLongTerm / longTerm;
     }
     if (ratios.size() >= MIN_PEER_COUNT) {
-      baseRatio = HiddenLoss.findMedian(ratios.doubleStream());
-      baseExcess = HiddenLoss.findMedian(excesses.doubleStream());
+      baseRatio = OrderStatistics.selectMedian(ratios.toDoubleArray());
+      baseExcess = OrderStatistics.selectMedian(excesses.toDoubleArray());
     }
   }
 

@@ -115,8 +115,9 @@ final class RackSurge {
   private static double sumRecords(List<Peer> sources, ToDoubleFunction<Peer> getVolume) {
     double sum = 0;
     for (Peer source : sources) {
+      double volume = getVolume.applyAsDouble(source);
       for (int second = 0; second < ActivityModel.CYCLE_SECONDS; second++) {
-        sum += getVolume.applyAsDouble(source) * source.model().getActivity(second);
+        sum += volume * source.model().getActivity(second);
       }
     }
     return sum * ActivityModel.WINDOW_SECONDS / ActivityModel.CYCLE_SECONDS;

@@ -7,7 +7,6 @@ import io.waveline.common.BinaryWriter;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -41,7 +40,7 @@ final class SeparateCounters {
    */
   private record Position(int nextSequence, int second) {}
 
-  private final SortedMap<Integer, Position> positions = new TreeMap<>();
+  private final TreeMap<Integer, Position> positions = new TreeMap<>();
 
   /** The windows that proved separate counters, less the later ones that fit one counter better. */
   private int evidence;
@@ -132,6 +131,9 @@ final class SeparateCounters {
 
   /** Moves the time origin to the next window's start. */
   void advanceWindow() {
+    if (positions.isEmpty()) {
+      return;
+    }
     positions.replaceAll(
         (_, position) -> new Position(position.nextSequence, position.second - WINDOW_SECONDS));
     positions.values().removeIf(position -> position.second < -TIMEOUT_SECONDS);

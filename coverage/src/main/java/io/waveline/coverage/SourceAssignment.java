@@ -3,7 +3,6 @@ package io.waveline.coverage;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Assigns the streams of one exporter to its {@link Source sources}.
@@ -23,10 +22,10 @@ final class SourceAssignment {
 
   private final List<StreamModel> established;
   private final List<Delivery> deliveries;
-  private final Map<Source, ActivityModel> models;
+  private final List<ActivityModel> models;
 
   SourceAssignment(
-      List<StreamModel> streams, List<Delivery> deliveries, Map<Source, ActivityModel> models) {
+      List<StreamModel> streams, List<Delivery> deliveries, List<ActivityModel> models) {
     this.established = streams.stream().filter(StreamModel::isEstablished).toList();
     this.deliveries =
         deliveries.stream().filter(delivery -> delivery.tally.activeMessageCount > 0).toList();
@@ -39,16 +38,13 @@ final class SourceAssignment {
       return;
     }
     BitSet usedIndexes = new BitSet();
-    for (int index = 0; index < MAX_SOURCE_COUNT; index++) {
-      usedIndexes.set(
-          index, models.containsKey(new Source(deliveries.getFirst().tally.key.exporter(), index)));
-    }
+    models.forEach(model -> usedIndexes.set(model.source.index()));
     assignNewStreams(usedIndexes);
     established.forEach(stream -> usedIndexes.set(stream.sourceIndex));
     for (Delivery delivery : deliveries) {
       int freeIndex = usedIndexes.nextClearBit(0);
       if (freeIndex < MAX_SOURCE_COUNT && hasConcurrentSibling(delivery.stream)) {
-        models.remove(delivery.stream.getSource());
+        models.removeIf(model -> model.source.index() == delivery.stream.sourceIndex);
         delivery.stream.sourceIndex = freeIndex;
         usedIndexes.set(freeIndex);
       }

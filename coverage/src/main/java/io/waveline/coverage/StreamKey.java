@@ -14,9 +14,10 @@ public record StreamKey(IpAddress exporter, int protocol, long domain, int sourc
     return new StreamKey(exporter, protocol, domain, port);
   }
 
-  /** Returns the key that all streams of this exporter and protocol share. */
-  StreamKey toProtocolKey() {
-    return new StreamKey(exporter, protocol, 0, 0);
+  /** Compares only the exporters and the protocols. */
+  int compareProtocols(StreamKey other) {
+    int order = exporter.compareTo(other.exporter);
+    return order != 0 ? order : Integer.compare(protocol, other.protocol);
   }
 
   public static StreamKey readFrom(BinaryReader reader) {
@@ -39,8 +40,7 @@ public record StreamKey(IpAddress exporter, int protocol, long domain, int sourc
 
   @Override
   public int compareTo(StreamKey other) {
-    int order = exporter.compareTo(other.exporter);
-    order = order != 0 ? order : Integer.compare(protocol, other.protocol);
+    int order = compareProtocols(other);
     order = order != 0 ? order : Long.compare(domain, other.domain);
     return order != 0 ? order : Integer.compare(sourcePort, other.sourcePort);
   }

@@ -5,7 +5,6 @@ import static io.waveline.coverage.ActivityModel.WINDOW_SECONDS;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.coverage.StreamTally.SequenceUnit;
-import java.util.Arrays;
 import java.util.List;
 
 /** What the checkpoint remembers of one stream, and the loss that its sequence gaps prove. */
@@ -107,7 +106,7 @@ final class StreamModel {
     SequenceRule standardRule = tally.unit.standardRule;
     SeparateCounters.Gaps gaps =
         counters.advanceCounters(
-            tally.counters.values(),
+            tally.counters,
             computeMaxRate(tally, standardRule),
             tally.unit == SequenceUnit.UNTIMED_DATAGRAMS);
     boolean hasSeparateCounters = learnNumbering(tally, gaps);
@@ -200,8 +199,7 @@ final class StreamModel {
     } else {
       missingUnits += (double) gaps.leadingUnits();
     }
-    lastSecond =
-        tally.counters.values().stream().mapToInt(CounterTally::lastSecond).max().orElseThrow();
+    lastSecond = tally.counters.stream().mapToInt(CounterTally::lastSecond).max().orElseThrow();
     if (gaps.leadingUnits() + gaps.innerUnits() > 0) {
       observation.addGap(gaps.leadingUnits() > 0 ? -1 : firstSecond, lastSecond);
       observation.addGapRecords(0, lastSecond, missingUnits * recordsPerUnit);
@@ -409,7 +407,9 @@ final class StreamModel {
     } else {
       model.lastSize = reader.readVarInt();
       model.irregularity = (int) reader.readSignedVarLong();
-      Arrays.setAll(model.matchCounts, _ -> reader.readByte());
+      for (int code = 0; code < SequenceRule.COUNT; code++) {
+        model.matchCounts[code] = reader.readByte();
+      }
     }
     if (version >= 3) {
       model.sourceIndex = reader.readByte();

@@ -3,11 +3,10 @@ package io.waveline.coverage;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.flow.FlowMessage;
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,13 +40,13 @@ public final class StreamTally {
 
   final StreamKey key;
   final SequenceUnit unit;
-  final List<MessageRun> runs = new ArrayList<>();
+  final List<MessageRun> runs = new ArrayList<>(1);
 
   /** By {@link SequenceRule}: the pairs of adjacent messages that are consecutive under it. */
   final int[] matchCounts = new int[SequenceRule.COUNT];
 
-  /** By counter id. */
-  final Int2ObjectSortedMap<CounterTally> counters = new Int2ObjectAVLTreeMap<>();
+  /** Ordered by counter id. */
+  final List<CounterTally> counters = new ArrayList<>(1);
 
   int messageCount;
 
@@ -108,10 +107,15 @@ public final class StreamTally {
   }
 
   private void addCounter(CounterTally counter) {
-    counters.merge(
-        counter.id(),
-        counter,
-        (earlier, later) -> earlier.merge(later, unit == SequenceUnit.UNTIMED_DATAGRAMS));
+    int index =
+        Collections.binarySearch(
+            counters, counter, (left, right) -> Integer.compare(left.id(), right.id()));
+    if (index < 0) {
+      counters.add(-index - 1, counter);
+    } else {
+      counters.set(
+          index, counters.get(index).merge(counter, unit == SequenceUnit.UNTIMED_DATAGRAMS));
+    }
   }
 
   public void addDroppedSamples(int sampleCount) {
@@ -136,10 +140,10 @@ public final class StreamTally {
 
   /** Divides sorted {@code tallies} by exporter and protocol. */
   static List<List<StreamTally>> groupByProtocol(List<StreamTally> tallies) {
-    List<List<StreamTally>> groups = new ArrayList<>();
+    List<List<StreamTally>> groups = new ArrayList<>(tallies.size());
     for (int start = 0, end = 0; start < tallies.size(); start = end) {
-      StreamKey key = tallies.get(start).key.toProtocolKey();
-      while (end < tallies.size() && tallies.get(end).key.toProtocolKey().equals(key)) {
+      StreamKey key = tallies.get(start).key;
+      while (end < tallies.size() && tallies.get(end).key.compareProtocols(key) == 0) {
         end++;
       }
       groups.add(tallies.subList(start, end));
@@ -271,7 +275,9 @@ public final class StreamTally {
 
   List<SequenceRun> listRuns(SequenceRule rule) {
     List<SequenceRun> sequenceRuns = new ArrayList<>(runs.size());
-    runs.forEach(run -> sequenceRuns.add(run.applyRule(rule)));
+    for (MessageRun run : runs) {
+      sequenceRuns.add(run.applyRule(rule));
+    }
     return sequenceRuns;
   }
 
@@ -309,7 +315,7 @@ public final class StreamTally {
     StreamTally sum = new StreamTally(tallies.getFirst().key, tallies.getFirst().unit);
     for (StreamTally tally : tallies) {
       sum.runs.addAll(tally.runs);
-      tally.counters.values().forEach(sum::addCounter);
+      tally.counters.forEach(sum::addCounter);
       sum.messageCount += tally.messageCount;
       sum.activeMessageCount += tally.activeMessageCount;
       sum.droppedSampleCount += tally.droppedSampleCount;
@@ -360,7 +366,7 @@ public final class StreamTally {
         .writeByte(activeSeconds)
         .writeBoolean(hasWholeLastSecond)
         .writeList(runs, MessageRun::writeTo)
-        .writeList(counters.values(), CounterTally::writeTo);
+        .writeList(counters, CounterTally::writeTo);
     for (int count : matchCounts) {
       writer.writeVarLong(count);
     }
@@ -379,9 +385,15 @@ public final class StreamTally {
     tally.undecodedBytes = reader.readVarLong();
     tally.activeSeconds = reader.readByte();
     tally.hasWholeLastSecond = reader.readBoolean();
-    tally.runs.addAll(reader.readList(MessageRun::readFrom));
-    reader.readList(CounterTally::readFrom).forEach(tally::addCounter);
-    Arrays.setAll(tally.matchCounts, _ -> reader.readVarInt());
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      tally.runs.add(MessageRun.readFrom(reader));
+    }
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      tally.counters.add(CounterTally.readFrom(reader));
+    }
+    for (int code = 0; code < SequenceRule.COUNT; code++) {
+      tally.matchCounts[code] = reader.readVarInt();
+    }
     for (int second = 0; second < tally.recordsBySecond.length; second++) {
       tally.recordsBySecond[second] = reader.readVarInt();
       tally.recordCount += tally.recordsBySecond[second];

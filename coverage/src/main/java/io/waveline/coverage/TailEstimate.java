@@ -22,6 +22,9 @@ final class TailEstimate {
   private static final int ITERATION_COUNT = 12;
   private static final double MIN_IDLE_PROBABILITY = 0.002;
 
+  /** The arrays of the usual source, which has sent in the last second. */
+  private static final double[] NO_SECONDS = {};
+
   private final int tailSecond;
   private final double priorSilence;
 
@@ -30,12 +33,12 @@ final class TailEstimate {
 
   private final double trailingLossRecords;
 
-  private final double[] noArrivalProbability = new double[WINDOW_SECONDS];
-  private final double[] expectedRecords = new double[WINDOW_SECONDS];
-  private final double[] expectedLostRecords = new double[WINDOW_SECONDS];
+  private double[] noArrivalProbability = NO_SECONDS;
+  private double[] expectedRecords = NO_SECONDS;
+  private double[] expectedLostRecords = NO_SECONDS;
 
   /** Posterior probability of falling silent at the start of each second. */
-  private final double[] onsetProbability = new double[WINDOW_SECONDS];
+  private double[] onsetProbability = NO_SECONDS;
 
   private double earlierSilence;
 
@@ -66,6 +69,10 @@ final class TailEstimate {
     if (tailSecond == WINDOW_SECONDS) {
       return;
     }
+    noArrivalProbability = new double[WINDOW_SECONDS];
+    expectedRecords = new double[WINDOW_SECONDS];
+    expectedLostRecords = new double[WINDOW_SECONDS];
+    onsetProbability = new double[WINDOW_SECONDS];
     double allLost = StrictMath.pow(observation.lossRate, messageRate);
     // When messages become rarer, an exporter that was always active may not be any more.
     double minIdle =

@@ -19,7 +19,7 @@ class CounterTallyTest {
     tally.addToCounter(7, 4, 1, 0);
     tally.addToCounter(7, 5, 1, 1);
 
-    assertThat(tally.counters.get(7).endSequence()).isEqualTo(expectedEnd);
-    assertThat(tally.counters.get(7).countMissingUnits()).isEqualTo(expectedMissingCount);
+    assertThat(tally.counters.getFirst().endSequence()).isEqualTo(expectedEnd);
+    assertThat(tally.counters.getFirst().countMissingUnits()).isEqualTo(expectedMissingCount);
   }
 }

@@ -96,11 +96,19 @@ public final class Detector {
   private boolean isComplete;
 
   private boolean hasLearnedTraffic;
+
+  /** Absent in the evidence round. */
+  private @Nullable DecodedCounts decoded;
+
   private @Nullable CountedWindow counted;
   private @Nullable Detection detection;
   private @Nullable DrainObserver drainObserver;
 
-  private record FilteredCounts(LinkCounts counts, List<CandidateFilter.Hit> hits) {}
+  private record DecodedCounts(
+      CounterMap statistics, GroupHistograms histograms, LinkCounts links) {}
+
+  private record FilteredCounts(
+      LinkCounts counts, LocalCoverage coverage, List<CandidateFilter.Hit> hits) {}
 
   private record ExporterEstimates(Capacities capacities, SliceLatencies sliceLatencies) {}
 
@@ -161,16 +169,29 @@ public final class Detector {
     return nextModel;
   }
 
+  /**
+   * Decodes what needs no coverage. It must precede {@link #accept} of the same {@code summaries}.
+   */
+  public void readSummaries(List<BinaryReader> summaries) {
+    decoded =
+        Round.readFrom(summaries) == Round.COUNT
+            ? new DecodedCounts(
+                CountSummary.readStatistics(summaries),
+                CountSummary.readHistograms(summaries),
+                new LinkCounts(context.topology(), summaries, countQuery.traceSample()))
+            : null;
+  }
+
   /** Consumes a round's summaries and returns the next query, or null after the last round. */
   public byte @Nullable [] accept(List<BinaryReader> summaries, WindowCoverage coverage) {
-    Round round = Round.readFrom(summaries);
+    DecodedCounts counts = decoded;
     if (coverage.recordCount() == 0 || (!coverage.isComplete() && isWarmingUp())) {
       // Such a window feeds neither evidence, baselines nor recovery.
       state.watchlist().lastEmptyWindowEndMs = context.getEndMs();
       state
           .exports()
           .getExporters()
-          .learnUnknownLoads(CountSummary.readStatistics(summaries), context.topology());
+          .learnUnknownLoads(Objects.requireNonNull(counts).statistics, context.topology());
       detection =
           new Detection(
               List.of(),
@@ -180,29 +201,26 @@ public final class Detector {
       return null;
     }
     isComplete = coverage.isComplete();
-    return switch (round) {
-      case COUNT -> {
-        CounterMap statistics = CountSummary.readStatistics(summaries);
-        if (!hasLearnedTraffic) {
-          learnTraffic(statistics, coverage);
-        }
-        if (countQuery.isSampleOnly()) {
-          countQuery = createCountQuery();
-          yield countQuery.encode();
-        }
-        counted = filterLinks(statistics, summaries, coverage);
-        yield counted.encodeQuery(hashes.verifyModels(statistics));
+    if (counts != null) {
+      CounterMap statistics = counts.statistics;
+      if (!hasLearnedTraffic) {
+        learnTraffic(statistics, coverage);
       }
-      case EVIDENCE -> {
-        detection =
-            concludeWindow(
-                EvidenceSummary.merge(summaries),
-                SwitchSummary.merge(summaries),
-                Objects.requireNonNull(
-                    counted, "the evidence summary arrived before the count summary"));
-        yield null;
+      if (countQuery.isSampleOnly()) {
+        countQuery = createCountQuery();
+        return countQuery.encode();
       }
-    };
+      counted = filterLinks(counts, summaries, coverage);
+      return counted.encodeQuery(hashes.verifyModels(statistics));
+    }
+
+    detection =
+        concludeWindow(
+            EvidenceSummary.merge(summaries),
+            SwitchSummary.merge(summaries),
+            Objects.requireNonNull(
+                counted, "the evidence summary arrived before the count summary"));
+    return null;
   }
 
   public Detection getDetection() {
@@ -246,7 +264,7 @@ public final class Detector {
         state.hosts().quantizeOffsets(),
         exports.getExporters().createCorrections(topology),
         state.ports().selectPorts(),
-        state.peers().createThresholds(),
+        state.peers().createThresholds(parallelism),
         maskedLinks,
         state.watchlist().findSampledHostLinks(topology),
         exports.findDistrustedSwitches(),
@@ -260,11 +278,12 @@ public final class Detector {
   }
 
   private CountedWindow filterLinks(
-      CounterMap statistics, List<BinaryReader> summaries, WindowCoverage coverage) {
-    GroupHistograms histograms = CountSummary.readHistograms(summaries);
-    LocalCoverage localCoverage = new LocalCoverage(context.topology(), coverage);
+      DecodedCounts counts, List<BinaryReader> summaries, WindowCoverage coverage) {
+    CounterMap statistics = counts.statistics;
+    GroupHistograms histograms = counts.histograms;
+
     return parallelism.combineResults(
-        () -> filterCounts(summaries, localCoverage),
+        () -> filterCounts(counts.links, new LocalCoverage(context.topology(), coverage)),
         () -> {
           state.peers().measureShifts(histograms);
           return learnExporters(statistics, coverage);
@@ -280,7 +299,7 @@ public final class Detector {
                   countQuery.hostOffsets(),
                   countQuery.maskedLinks(),
                   countQuery.watchedLinks(),
-                  localCoverage,
+                  filtered.coverage,
                   new UnknownRoutes(context, statistics),
                   exporters.capacities,
                   exporters.sliceLatencies,
@@ -298,13 +317,14 @@ public final class Detector {
         });
   }
 
-  private FilteredCounts filterCounts(List<BinaryReader> summaries, LocalCoverage coverage) {
+  private FilteredCounts filterCounts(LinkCounts counts, LocalCoverage coverage) {
     Topology topology = context.topology();
-    LinkCounts counts = new LinkCounts(topology, summaries, countQuery.traceSample());
+
     model.adaptToWindow(
         counts, link -> isComplete || coverage.getPodCoverage(link) >= MIN_POD_COVERAGE);
     return new FilteredCounts(
         counts,
+        coverage,
         CandidateFilter.filterLinks(topology, counts, model, state.baselines(), parallelism));
   }
 
@@ -364,7 +384,7 @@ public final class Detector {
         .ports
         .staleIfindexes
         .advanceWindow(switches.mismatches(), context.topology(), context.startMs());
-    state.watchlist().ports.learnWindow(window.statistics, context.topology().getSwitchCount());
+    state.watchlist().ports.learnWindow(window.statistics);
     state
         .attachments()
         .learnWindow(

@@ -16,6 +16,7 @@ import io.waveline.detector.localization.HostAttachments;
 import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.scoring.PeerModel;
 import io.waveline.detector.scoring.ServicePorts;
+import io.waveline.detector.sensitivity.LinkRotation;
 import io.waveline.detector.topology.StaleIfindexes;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
@@ -42,7 +43,8 @@ record DetectorState(
     ReferenceBaselines references,
     RemovedBaselines removed,
     StoppedLinks stopped,
-    HostAttachments attachments) {
+    HostAttachments attachments,
+    LinkRotation rotation) {
 
   private static final Section PORTS = new Section("service_ports", 1);
   private static final Section TRAFFIC = new Section("recent_traffic", 1);
@@ -60,6 +62,7 @@ record DetectorState(
   private static final Section IFINDEXES = new Section("stale_ifindexes", 1);
   private static final Section AUDITS = new Section("host_audits", 1);
   private static final Section REMOVED = new Section("removed_baselines", 1);
+  private static final Section ROTATION = new Section("link_rotation", 1);
   private static final Section STOPPED = new Section("stopped_links", 3);
 
   /** A new version must migrate it, or the open advisories would never be superseded. */
@@ -116,7 +119,10 @@ record DetectorState(
                 .orElseGet(() -> new StoppedLinks(new BitSet(), new BitSet())),
             checkpoint
                 .readSection(ATTACHMENTS, HostAttachments::readFrom)
-                .orElseGet(HostAttachments::new));
+                .orElseGet(HostAttachments::new),
+            checkpoint
+                .readSection(ROTATION, LinkRotation::readFrom)
+                .orElseGet(() -> new LinkRotation(previous.getLinkCount())));
     state.removed.removeExpired(context.startMs());
     state.watchlist.switches = SwitchEvidence.readFrom(checkpoint);
     state.watchlist.ports.staleIfindexes =
@@ -158,6 +164,7 @@ record DetectorState(
     watchlist.switches.writeTo(checkpoint);
     checkpoint.writeSection(REMOVED, removed::writeTo);
     checkpoint.writeSection(STOPPED, stopped::writeTo);
+    checkpoint.writeSection(ROTATION, rotation::writeTo);
     checkpoint.writeSection(ATTACHMENTS, attachments::writeTo);
     checkpoint.writeSection(HOSTS, hosts::writeTo);
     checkpoint.writeSection(REFERENCES, references::writeTo);
@@ -189,6 +196,7 @@ record DetectorState(
         references.changeTopology(previous, current, moved.hosts()),
         removed,
         stopped.changeTopology(previous, current),
-        attachments);
+        attachments,
+        new LinkRotation(current.getLinkCount()));
   }
 }

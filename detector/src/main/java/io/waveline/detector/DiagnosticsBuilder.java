@@ -105,7 +105,8 @@ final class DiagnosticsBuilder {
                 observation,
                 thresholds,
                 directedLink ->
-                    state.watchlist().switches.estimateSampledLoss(directedLink, observation));
+                    state.watchlist().switches.estimateSampledLoss(directedLink, observation),
+                state.rotation());
     IntPredicate showsLoss = link -> sensitivity != null && sensitivity.isMonitored(link);
     LinkBaselines baselines = state.baselines();
     int uncoveredCount = 0;

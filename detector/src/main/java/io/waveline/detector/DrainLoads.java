@@ -33,7 +33,11 @@ final class DrainLoads {
     topology = routing.getTopology();
     unknownLoadSwitches = observation.capacities().copyUnknownLoadSwitches();
     int unseenHostCount = 0;
-    for (int host = topology.getSwitchCount(); host < topology.getDeviceCount(); host++) {
+    boolean mayBeUnseen =
+        !unknownLoadSwitches.isEmpty() || !observation.context().getMaintainedLinks().isEmpty();
+    for (int host = topology.getSwitchCount();
+        mayBeUnseen && host < topology.getDeviceCount();
+        host++) {
       unseenHostCount += isUnseen(topology.getAttachedSwitch(host)) ? 1 : 0;
     }
     isFabricExported = unseenHostCount <= MAX_UNSEEN_HOST_SHARE * topology.getHostCount();

@@ -5,6 +5,7 @@ import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.localization.Positions;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.Severity;
+import io.waveline.detector.sensitivity.LinkRotation;
 import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.fabric.Topology;
 import io.waveline.window.Parallelism;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * to measure a link's rate, so its baseline stands for it, unless this window's records have all
  * but vanished from the link or from its group: the host links, or the uplinks, of one switch. Each
  * direction is judged by itself, and stays in {@link StoppedLinks} until its records return.
+ *
+ * <p>A link with its usual records keeps its cause until {@link LinkRotation} makes it due.
  */
 final class LinkClassifier {
   /** Fewer scorable records than this cannot reach the alarm threshold within a minute. */
@@ -53,7 +56,15 @@ final class LinkClassifier {
 
   private record ClassifiedRange(StoppedLinks stopped, Map<Cause, BitSet> linksByCause) {}
 
+  /**
+   * @param unusualLinks those that lack most of their records in a direction, or are unobserved
+   */
+  private record WindowSums(
+      float[] expectedByGroup, float[] observedByGroup, BitSet unusualLinks) {}
+
   private final WindowContext context;
+  private final LinkRotation rotation;
+  private final BitSet unusualLinks;
   private final Topology topology;
   private final Observation observation;
   private final RecordCounts records;
@@ -89,8 +100,7 @@ final class LinkClassifier {
       Positions positions,
       IntPredicate showsLoss,
       StoppedLinks stopped,
-      float[] expectedByGroup,
-      float[] observedByGroup) {
+      WindowSums sums) {
     this.observation = observation;
     this.records = records;
     this.positions = positions;
@@ -109,8 +119,10 @@ final class LinkClassifier {
         .flatMap(link -> IntStream.of(2 * link, 2 * link + 1))
         .map(topology::getSourceDevice)
         .forEach(maskedDevices::set);
-    this.expectedByGroup = expectedByGroup;
-    this.observedByGroup = observedByGroup;
+    expectedByGroup = sums.expectedByGroup;
+    observedByGroup = sums.observedByGroup;
+    unusualLinks = sums.unusualLinks;
+    rotation = state.rotation();
     minExpectedCount =
         computeMinExpectedCount(topology.getDirectedLinkCount())
             * observation.counts().getTraceStride();
@@ -138,19 +150,11 @@ final class LinkClassifier {
       return UnmonitoredLinks.ofAll(
           topology.getLinkCount(), hasRecords ? Cause.INCOMPLETE_WINDOW : Cause.NO_RECORDS);
     }
-    float[] expectedByGroup = new float[4 * topology.getSwitchCount()];
-    float[] observedByGroup = new float[expectedByGroup.length];
+    int groupCount = 4 * topology.getSwitchCount();
+    WindowSums sums = new WindowSums(new float[groupCount], new float[groupCount], new BitSet());
     Function<StoppedLinks, LinkClassifier> createClassifier =
         stopped ->
-            new LinkClassifier(
-                observation,
-                records,
-                state,
-                positions,
-                showsLoss,
-                stopped,
-                expectedByGroup,
-                observedByGroup);
+            new LinkClassifier(observation, records, state, positions, showsLoss, stopped, sums);
     createClassifier.apply(state.stopped()).sumGroups();
     Parallelism parallelism = observation.parallelism();
     List<ClassifiedRange> ranges =
@@ -180,6 +184,7 @@ final class LinkClassifier {
   }
 
   private void sumGroups() {
+    unusualLinks.or(impairedLinks);
     for (int link = 0; link < topology.getLinkCount(); link++) {
       loadCounts(link);
       // The flows of a drained link move to the others of its group.
@@ -188,14 +193,31 @@ final class LinkClassifier {
       for (int direction = 0; direction < 2; direction++) {
         expectedByGroup[group + direction] += isUnobserved ? 0 : meanCounts[direction];
         observedByGroup[group + direction] += observedCounts[direction];
+        if (isUnobserved || observedCounts[direction] <= STOPPED_SHARE * meanCounts[direction]) {
+          unusualLinks.set(link);
+        }
       }
     }
   }
 
   private Map<Cause, BitSet> findCauses(int firstLink, int endLink) {
     Map<Cause, BitSet> linksByCause = new EnumMap<>(Cause.class);
+    int group = -1;
+    boolean isGroupUsual = false;
     for (int link = firstLink; link < endLink; link++) {
-      Cause cause = findCause(link);
+      if (getGroup(2 * link) != group) {
+        group = getGroup(2 * link);
+        isGroupUsual = isGroupUsual(link);
+      }
+      boolean isUsual = isGroupUsual && !unusualLinks.get(link);
+      Cause cause;
+      if (isUsual && rotation.isSteady(link)) {
+        cause = showsLoss.test(link) ? null : Cause.UNDETECTABLE_LOSS;
+      } else {
+        cause = findCause(link);
+        rotation.setSteady(link, isUsual && (cause == null || cause == Cause.UNDETECTABLE_LOSS));
+      }
+
       if ((cause == Cause.STOPPED_RECORDS || cause == Cause.ONE_DIRECTION) && isStandby(link)) {
         cause =
             getObservedCount(2 * link) + getObservedCount(2 * link + 1) > 0
@@ -207,6 +229,17 @@ final class LinkClassifier {
       }
     }
     return linksByCause;
+  }
+
+  /** Returns whether this window gives no cause to the whole group of {@code link}. */
+  private boolean isGroupUsual(int link) {
+    int group = getGroup(2 * link);
+    return !observation.isWarmingUp()
+        && records.scored() > 0
+        && observation.coverage().isCovered(link)
+        && !distrustedSwitches.get(topology.getSourceDevice(2 * link))
+        && !hasStopped(observedByGroup[group], expectedByGroup[group])
+        && !hasStopped(observedByGroup[group + 1], expectedByGroup[group + 1]);
   }
 
   private static UnmonitoredLinks groupLinks(Topology topology, List<ClassifiedRange> ranges) {

@@ -1,9 +1,10 @@
 package io.waveline.detector.baseline;
 
+import static io.waveline.detector.baseline.LinkBaselines.FILTER_STATISTIC_COUNT;
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
-import io.waveline.common.LittleEndian;
 import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.rounds.LinkRows;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
@@ -11,6 +12,8 @@ import io.waveline.window.Parallelism;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * Two cumulative sums (Page's CUSUM) of Poisson log-likelihood ratios for each channel of every
@@ -20,6 +23,8 @@ import java.util.List;
  */
 public final class CandidateFilter {
   private static final float UNITS_PER_NAT = 8;
+  private static final double[] NATS_BY_UNITS =
+      IntStream.range(0, 256).mapToDouble(units -> units / UNITS_PER_NAT).toArray();
   private static final double MIN_ENTRY_SCORE = 3.5;
 
   /** The entry score grows with the topology so that about this many links pass it by chance. */
@@ -35,7 +40,10 @@ public final class CandidateFilter {
   private static final double MAX_RARE_BAND_COST = 0.2;
 
   /** Links of one class without an excess rate share their lines up to this exposure. */
-  private static final int CACHED_EXPOSURE_COUNT = 8192;
+  private static final int CACHED_EXPOSURE_COUNT = 2048;
+
+  /** The links whose sums are kept until they are combined. */
+  private static final int CHUNK_LINKS = 256;
 
   private static final int UNCACHED_SLOT = 2 * 2 * BAND_COUNT * CACHED_EXPOSURE_COUNT;
 
@@ -45,8 +53,11 @@ public final class CandidateFilter {
   private final double entryScore;
   private final List<Hit> hits = new ArrayList<>();
   private final double[] lines = new double[UNCACHED_SLOT + 2 * BAND_COUNT];
-  private final double[] ratios = new double[BAND_COUNT];
-  private final double[] sums = new double[LinkBaselines.FILTER_STATISTIC_COUNT];
+
+  // By link of the chunk: its unrounded sums, their total, and the rounded sums before this window.
+  private final double[] sums = new double[CHUNK_LINKS * FILTER_STATISTIC_COUNT];
+  private final double[] totals = new double[CHUNK_LINKS];
+  private final byte[] previousUnits = new byte[sums.length];
 
   private CandidateFilter(
       Topology topology, LinkCounts counts, NullModel model, LinkBaselines baselines) {
@@ -76,9 +87,10 @@ public final class CandidateFilter {
             LinkBaselines.LINKS_PER_TASK,
             (firstLink, endLink) -> {
               CandidateFilter filter = new CandidateFilter(topology, counts, model, baselines);
-              for (int link = firstLink; link < endLink; link++) {
-                filter.filterLink(link, topology.isHostLink(link));
-              }
+              int firstCoreLink = Math.clamp(topology.getHostLinkCount(), firstLink, endLink);
+              // Host links come first, so the sums of the ACK channels are still zero for them.
+              filter.filterRange(firstLink, firstCoreLink, true);
+              filter.filterRange(firstCoreLink, endLink, false);
               return filter.hits;
             })
         .stream()
@@ -86,32 +98,89 @@ public final class CandidateFilter {
         .toList();
   }
 
-  private void filterLink(int link, boolean isHostLink) {
-    int offset = link * LinkBaselines.FILTER_STATISTIC_COUNT;
-    long previousUnits = LittleEndian.getLong(statistics, offset);
-    double total = 0;
-    // Host links come first, so the sums of the ACK channels are still zero for them.
-    for (int channel = 0; channel < (isHostLink ? 2 : LinkCounts.CHANNEL_COUNT); channel++) {
-      computeLogRatios(link, channel, isHostLink);
-      double shallow = ratios[Severity.MILD] + clampToPositive(ratios[Severity.MEDIUM]) / 2;
-      double rare = ratios[Severity.SEVERE] + ratios[Severity.STALLED];
-      double deep =
-          ratios[Severity.MEDIUM] + clampToPositive(rare + MAX_RARE_BAND_COST) - MAX_RARE_BAND_COST;
-      total += advanceSum(offset, 2 * channel, shallow) + advanceSum(offset, 2 * channel + 1, deep);
-    }
-    double score = total < entryScore ? 0 : combineChannels(sums);
-    if (score >= entryScore) {
-      double[] previousSums = new double[sums.length];
-      Arrays.setAll(
-          previousSums, index -> (previousUnits >>> (Byte.SIZE * index) & 0xff) / UNITS_PER_NAT);
-      hits.add(new Hit(link, score, combineChannels(previousSums)));
+  private void filterRange(int firstLink, int endLink, boolean isHostLink) {
+    for (int start = firstLink; start < endLink; start += CHUNK_LINKS) {
+      int linkCount = Math.min(CHUNK_LINKS, endLink - start);
+      System.arraycopy(
+          statistics,
+          start * FILTER_STATISTIC_COUNT,
+          previousUnits,
+          0,
+          linkCount * FILTER_STATISTIC_COUNT);
+      Arrays.fill(totals, 0);
+      advanceChannels(start, linkCount, 0, isHostLink);
+      if (!isHostLink) {
+        advanceChannels(start, linkCount, 2, false);
+      }
+      collectHits(start, linkCount);
     }
   }
 
-  private double advanceSum(int offset, int index, double increment) {
-    sums[index] = clampToPositive((statistics[offset + index] & 0xff) / UNITS_PER_NAT + increment);
-    statistics[offset + index] = (byte) Math.min(255, (int) (sums[index] * UNITS_PER_NAT));
-    return sums[index];
+  /**
+   * Advances the sums of both directions of the data, or of the ACKs if {@code firstChannel} is 2.
+   */
+  private void advanceChannels(int firstLink, int linkCount, int firstChannel, boolean isHostLink) {
+    int firstBand = firstChannel == 0 ? LinkRows.OUTLIERS : LinkRows.ACK_OUTLIERS;
+    float[] scored = counts.getColumn(firstChannel == 0 ? LinkRows.SCORED : LinkRows.ACK_SCORED);
+    float[] unscored =
+        counts.getColumn(firstChannel == 0 ? LinkRows.UNSCORED : LinkRows.ACK_UNSCORED);
+    float[] mildCounts = counts.getColumn(firstBand + Severity.MILD);
+    float[] mediumCounts = counts.getColumn(firstBand + Severity.MEDIUM);
+    float[] severeCounts = counts.getColumn(firstBand + Severity.SEVERE);
+    float[] stalledCounts = counts.getColumn(firstBand + Severity.STALLED);
+    for (int index = 0; index < 2 * linkCount; index++) {
+      int row = 2 * firstLink + index;
+      int link = row >> 1;
+      int channel = firstChannel + (row & 1);
+      boolean isTypical = counts.getMultiplicity(link, channel) == 1 && !model.hasExcess(link);
+      // The first three bands have one exposure, and so adjacent slots.
+      int slot = findSlot(isTypical, scored[row], isHostLink);
+      int stalledSlot =
+          findSlot(isTypical, scored[row] + unscored[row], isHostLink) + 2 * Severity.STALLED;
+      if (slot == UNCACHED_SLOT
+          || stalledSlot > UNCACHED_SLOT
+          || lines[slot] == 0
+          || lines[stalledSlot] == 0) {
+        computeLines(link, channel, slot, stalledSlot);
+      }
+      double medium = evaluateLine(mediumCounts[row], slot + 2 * Severity.MEDIUM);
+      double rare =
+          evaluateLine(severeCounts[row], slot + 2 * Severity.SEVERE)
+              + evaluateLine(stalledCounts[row], stalledSlot);
+      double shallow =
+          evaluateLine(mildCounts[row], slot + 2 * Severity.MILD) + clampToPositive(medium) / 2;
+      double deep = medium + clampToPositive(rare + MAX_RARE_BAND_COST) - MAX_RARE_BAND_COST;
+      int position = (index >> 1) * FILTER_STATISTIC_COUNT + 2 * channel;
+      totals[index >> 1] +=
+          advanceSum(firstLink, position, shallow) + advanceSum(firstLink, position + 1, deep);
+    }
+  }
+
+  private void collectHits(int firstLink, int linkCount) {
+    for (int index = 0; index < linkCount; index++) {
+      if (totals[index] >= entryScore) {
+        addHit(firstLink + index, index * FILTER_STATISTIC_COUNT);
+      }
+    }
+  }
+
+  private void addHit(int link, int offset) {
+    double score = combineChannels(index -> sums[offset + index]);
+    if (score >= entryScore) {
+      hits.add(
+          new Hit(
+              link,
+              score,
+              combineChannels(index -> NATS_BY_UNITS[previousUnits[offset + index] & 0xff])));
+    }
+  }
+
+  private double advanceSum(int firstLink, int position, double increment) {
+    double sum = clampToPositive(NATS_BY_UNITS[previousUnits[position] & 0xff] + increment);
+    sums[position] = sum;
+    statistics[firstLink * FILTER_STATISTIC_COUNT + position] =
+        (byte) Math.min(255, (int) (sum * UNITS_PER_NAT));
+    return sum;
   }
 
   /** Cheaper than {@link Math#max}, which must handle NaN and signed zeros. */
@@ -125,37 +194,24 @@ public final class CandidateFilter {
 
   /** Clears the sums of a link whose evidence inference has taken over. */
   public static void resetLink(LinkBaselines baselines, int link) {
-    int offset = link * LinkBaselines.FILTER_STATISTIC_COUNT;
-    Arrays.fill(
-        baselines.filterStatistics,
-        offset,
-        offset + LinkBaselines.FILTER_STATISTIC_COUNT,
-        (byte) 0);
+    int offset = link * FILTER_STATISTIC_COUNT;
+    Arrays.fill(baselines.filterStatistics, offset, offset + FILTER_STATISTIC_COUNT, (byte) 0);
   }
 
-  /** Sets {@link #ratios} to the channel's log-likelihood ratio of each band. */
-  private void computeLogRatios(int link, int channel, boolean isHostLink) {
+  /**
+   * Stores the lines of a channel's first three bands from {@code slot} on, and that of the last.
+   */
+  private void computeLines(int link, int channel, int slot, int stalledSlot) {
     double multiplicity = counts.getMultiplicity(link, channel);
-    boolean isTypical = multiplicity == 1 && !model.hasExcess(link);
-    // The first three bands have one exposure, and so adjacent slots.
-    float exposure = counts.getExposure(link, channel, Severity.MILD);
-    int slot = findSlot(isTypical, exposure, isHostLink);
-    if (slot == UNCACHED_SLOT || lines[slot] == 0) {
-      for (int band = 0; band < Severity.STALLED; band++) {
-        computeLine(link, channel, band, exposure, multiplicity, slot + 2 * band);
-      }
-    }
-    evaluateLine(link, channel, Severity.MILD, slot);
-    evaluateLine(link, channel, Severity.MEDIUM, slot);
-    evaluateLine(link, channel, Severity.SEVERE, slot);
-
-    exposure = counts.getExposure(link, channel, Severity.STALLED);
-    slot = findSlot(isTypical, exposure, isHostLink);
-    if (slot == UNCACHED_SLOT || lines[slot + 2 * Severity.STALLED] == 0) {
+    for (int band = 0; band < BAND_COUNT; band++) {
       computeLine(
-          link, channel, Severity.STALLED, exposure, multiplicity, slot + 2 * Severity.STALLED);
+          link,
+          channel,
+          band,
+          counts.getExposure(link, channel, band),
+          multiplicity,
+          band == Severity.STALLED ? stalledSlot : slot + 2 * band);
     }
-    evaluateLine(link, channel, Severity.STALLED, slot);
   }
 
   /** Returns the slot of the first band's line. */
@@ -165,9 +221,8 @@ public final class CandidateFilter {
         : UNCACHED_SLOT;
   }
 
-  private void evaluateLine(int link, int channel, int band, int firstSlot) {
-    int slot = firstSlot + 2 * band;
-    ratios[band] = counts.getOutlierCount(link, channel, band) * lines[slot] - lines[slot + 1];
+  private double evaluateLine(float outlierCount, int slot) {
+    return outlierCount * lines[slot] - lines[slot + 1];
   }
 
   /** The ratio is linear in the outlier count: stores its slope and its cost at {@code slot}. */
@@ -185,14 +240,15 @@ public final class CandidateFilter {
   }
 
   /** Returns, for the better shape, the best channel plus half of the second best. */
-  private static double combineChannels(double[] sums) {
+  private static double combineChannels(IntToDoubleFunction getSum) {
     double score = 0;
     for (int shape = 0; shape < 2; shape++) {
       double best = 0;
       double second = 0;
-      for (int index = shape; index < sums.length; index += 2) {
-        second = Math.max(second, Math.min(best, sums[index]));
-        best = Math.max(best, sums[index]);
+      for (int index = shape; index < FILTER_STATISTIC_COUNT; index += 2) {
+        double sum = getSum.applyAsDouble(index);
+        second = Math.max(second, Math.min(best, sum));
+        best = Math.max(best, sum);
       }
       score = Math.max(score, best + second / 2);
     }

@@ -116,8 +116,9 @@ public final class HostOffsets {
       double expected = 0;
       double count = 0;
       double usual = 0;
-      for (int port = 0; port < topology.getPortCount(host); port++) {
-        int cable = topology.getEgressLink(host, port) | direction;
+      int portCount = topology.hasMultihomedHosts() ? topology.getPortCount(host) : 1;
+      for (int port = 0; port < portCount; port++) {
+        int cable = portCount == 1 ? directedLink : topology.getEgressLink(host, port) | direction;
         expected += rate * counts.estimateHostExposure(cable);
         count += countOutliers(counts, cable);
         usual += rate * baselines.getMeanExposure(cable, Severity.MILD);
@@ -145,7 +146,7 @@ public final class HostOffsets {
                     MIN_OFFSET,
                     MAX_OFFSET);
       }
-      for (int port = 0; port < topology.getPortCount(host); port++) {
+      for (int port = 0; portCount > 1 && port < portCount; port++) {
         offsets[topology.getEgressLink(host, port) | direction] = offsets[directedLink];
       }
     }

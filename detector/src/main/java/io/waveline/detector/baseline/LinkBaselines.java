@@ -7,7 +7,6 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.LinkCounts;
-import io.waveline.detector.rounds.LinkRows;
 import io.waveline.detector.scoring.LinkSpeeds;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
@@ -26,32 +25,18 @@ public final class LinkBaselines {
   /** The passes over all links are divided among threads in ranges of this length. */
   static final int LINKS_PER_TASK = 1 << 15;
 
-  private static final int SCORED = 0;
-  private static final int UNSCORED = 1;
-  private static final int ARRIVALS = 2;
-  private static final int UTILIZATION = 3;
-  private static final int OUTLIERS = 4;
+  static final int SCORED = 0;
+  static final int UNSCORED = 1;
+  static final int ARRIVALS = 2;
+  static final int UTILIZATION = 3;
+  static final int OUTLIERS = 4;
   private static final int COLUMN_COUNT = OUTLIERS + BAND_COUNT;
 
   /** Extends the range of a half-precision float to a million records per window. */
-  private static final float SCALE = 16;
+  static final float SCALE = 16;
 
-  /** An outlier mean below this is forgotten, which keeps the columns of rare bands sparse. */
-  private static final float MIN_OUTLIER_MEAN = 0.3f / FabricRates.MEMORY_WINDOWS;
-
-  /**
-   * Below 1, so that a lasting change of the fabric's traffic becomes the baseline in about an
-   * hour.
-   */
-  private static final double RELATIVE_TRAFFIC_SHARE = 0.85;
-
-  private static final double MIN_TRAFFIC_FACTOR = 0.1;
-  private static final int MIN_RELATIVE_AGE = 8;
-  private static final float SURGE_FACTOR = 1.5f;
-  private static final float SURGE_SLACK = 10;
-
-  /** The directed links that are learned together; their temporary columns stay in the L1 cache. */
-  private static final int CHUNK_ROWS = 512;
+  /** The directed links that are processed together; their temporary columns stay in the cache. */
+  static final int CHUNK_ROWS = 2048;
 
   /** By link: the cumulative sums of {@link CandidateFilter}. */
   final byte[] filterStatistics;
@@ -59,7 +44,7 @@ public final class LinkBaselines {
   /** By column and directed link, so that the passes over all links are vectorized. */
   private final short[][] means;
 
-  private final byte[] ages;
+  final byte[] ages;
 
   public LinkBaselines(int linkCount) {
     filterStatistics = new byte[linkCount * FILTER_STATISTIC_COUNT];
@@ -103,91 +88,9 @@ public final class LinkBaselines {
     parallelism.forEachRange(
         2 * ages.length,
         2 * LINKS_PER_TASK,
-        (startRow, endRow) -> learnRows(topology, counts, model, frozenLinks, startRow, endRow));
-  }
-
-  private void learnRows(
-      Topology topology,
-      LinkCounts counts,
-      NullModel model,
-      BitSet frozenLinks,
-      int startRow,
-      int endRow) {
-    // Traffic is learned relative to the fabric's, so that frozen baselines stay comparable in a
-    // surge.
-    float arrivalScale =
-        (float)
-            StrictMath.pow(
-                Math.max(MIN_TRAFFIC_FACTOR, model.getArrivalFactor()), -RELATIVE_TRAFFIC_SHARE);
-    float loadScale =
-        (float)
-            StrictMath.pow(
-                Math.max(MIN_TRAFFIC_FACTOR, model.getLoadFactor()), -RELATIVE_TRAFFIC_SHARE);
-    float[] rates = new float[CHUNK_ROWS];
-    float[] chunk = new float[CHUNK_ROWS];
-    float[][] values = new float[COLUMN_COUNT][CHUNK_ROWS];
-    for (int firstRow = startRow; firstRow < endRow; firstRow += CHUNK_ROWS) {
-      int rowCount = Math.min(CHUNK_ROWS, endRow - firstRow);
-      gatherCounts(counts, firstRow, rowCount, values);
-      for (int index = 0; index < rowCount; index += 2) {
-        int link = (firstRow + index) >> 1;
-        boolean isRelative = ages[link] >= MIN_RELATIVE_AGE;
-        scaleTraffic(
-            values,
-            index,
-            isRelative ? arrivalScale : 1,
-            (isRelative ? loadScale : 1) / (float) getWindowCapacityBytes(topology, link));
-      }
-      advanceAges(values, firstRow, rowCount, frozenLinks, rates);
-      for (int column = 0; column < COLUMN_COUNT; column++) {
-        float minMean = column == UNSCORED || column >= OUTLIERS ? MIN_OUTLIER_MEAN : 0;
-        decodeMeans(means[column], firstRow, rowCount, chunk);
-        updateMeans(chunk, values[column], rates, minMean);
-        encodeMeans(chunk, means[column], firstRow, rowCount);
-      }
-    }
-  }
-
-  private static void gatherCounts(
-      LinkCounts counts, int firstRow, int rowCount, float[][] values) {
-    counts.copyColumn(LinkRows.SCORED, firstRow, rowCount, values[SCORED]);
-    counts.copyColumn(LinkRows.UNSCORED, firstRow, rowCount, values[UNSCORED]);
-    for (int band = 0; band < BAND_COUNT; band++) {
-      counts.copyColumn(LinkRows.OUTLIERS + band, firstRow, rowCount, values[OUTLIERS + band]);
-    }
-    float[] arrivals = values[ARRIVALS];
-    float[] loads = values[UTILIZATION];
-    for (int index = 0; index < rowCount; index++) {
-      arrivals[index] = counts.getArrivalCount(firstRow + index);
-      loads[index] = counts.getLoadBytes(firstRow + index);
-    }
-  }
-
-  private static void scaleTraffic(
-      float[][] values, int index, float arrivalScale, float utilizationScale) {
-    for (int direction = 0; direction < 2; direction++) {
-      values[ARRIVALS][index + direction] *= arrivalScale;
-      values[UTILIZATION][index + direction] *= utilizationScale;
-    }
-  }
-
-  /** Sets the learning rates of a chunk, which are 0 for frozen links, and ages the others. */
-  private void advanceAges(
-      float[][] values, int firstRow, int rowCount, BitSet frozenLinks, float[] rates) {
-    for (int index = 0; index < rowCount; index++) {
-      int link = (firstRow + index) >> 1;
-      int age = ages[link];
-      // A surge would outweigh all earlier windows, so its window is learned at a lower rate.
-      float usualCount =
-          SURGE_FACTOR * getMeanExposure(firstRow + index, Severity.STALLED) + SURGE_SLACK;
-      float recordCount = values[SCORED][index] + values[UNSCORED][index];
-      float surge = age < 2 || recordCount <= usualCount ? 1 : recordCount / usualCount;
-      boolean isFrozen = frozenLinks.get(link);
-      rates[index] = isFrozen ? 0 : FabricRates.getLearningRate(age) / (surge * surge);
-      if (!isFrozen && age < FabricRates.MEMORY_WINDOWS) {
-        ages[link] += (byte) (index & 1);
-      }
-    }
+        (startRow, endRow) ->
+            new BaselineLearner(this, topology, counts, model, frozenLinks)
+                .learnRows(startRow, endRow));
   }
 
   /** Copies the baseline of {@code sourceLink}, exchanging its directions if {@code isReversed}. */
@@ -239,24 +142,16 @@ public final class LinkBaselines {
     return Float.float16ToFloat(means[column][directedLink]) * SCALE;
   }
 
-  /** The compiler vectorizes the conversions and the update only as separate loops. */
-  private static void decodeMeans(short[] column, int firstRow, int rowCount, float[] chunk) {
+  /** Reads the means over {@link #SCALE}. */
+  void decodeMeans(int columnIndex, int firstRow, int rowCount, float[] chunk) {
+    short[] column = means[columnIndex];
     for (int index = 0; index < rowCount; index++) {
       chunk[index] = Float.float16ToFloat(column[firstRow + index]);
     }
   }
 
-  private static void updateMeans(float[] chunk, float[] values, float[] rates, float minMean) {
-    for (int index = 0; index < chunk.length; index++) {
-      float mean = chunk[index] * SCALE;
-      mean += rates[index] * (values[index] - mean);
-      // Zero below minMean, without a branch, which would prevent vectorization.
-      float limit = Math.max(0, (mean - minMean) * 0x1p40f);
-      chunk[index] = Math.min(Math.min(mean, limit) / SCALE, 65_000);
-    }
-  }
-
-  private static void encodeMeans(float[] chunk, short[] column, int firstRow, int rowCount) {
+  void encodeMeans(int columnIndex, int firstRow, int rowCount, float[] chunk) {
+    short[] column = means[columnIndex];
     for (int index = 0; index < rowCount; index++) {
       column[firstRow + index] = Float.floatToFloat16(chunk[index]);
     }

@@ -81,6 +81,10 @@ public final class NullModel {
   private int traceStride = 1;
   private int mildStride = 1;
   private final Int2ObjectOpenHashMap<double[]> tolerancesByLink = new Int2ObjectOpenHashMap<>();
+
+  /** The keys of {@link #tolerancesByLink}. */
+  private final BitSet adaptedLinks = new BitSet();
+
   private double arrivalFactor = 1;
   private double loadFactor = 1;
 
@@ -93,10 +97,8 @@ public final class NullModel {
     for (int band = 0; band < BAND_COUNT; band++) {
       bandRates[band] = pooled.getBandRate(band);
     }
-    parallelism
-        .mapRanges(topology.getLinkCount(), LinkBaselines.LINKS_PER_TASK, this::estimateExcesses)
-        .forEach(excessRatesByLink::putAll);
-    excessRatesByLink.keySet().intStream().forEach(excessLinks::set);
+    LinkScans.findExcesses(baselines, bandRates, MIN_EXCESS_EVIDENCE, parallelism)
+        .forEach(this::addExcess);
   }
 
   /** Returns the rate of {@code band} on a typical link, tolerance included. */
@@ -120,7 +122,7 @@ public final class NullModel {
   }
 
   private double getTolerance(int link, int band) {
-    double[] own = tolerancesByLink.get(link);
+    double[] own = adaptedLinks.get(link) ? tolerancesByLink.get(link) : null;
     return own != null ? own[band] : tolerances[link < hostCount ? band : BAND_COUNT + band];
   }
 
@@ -148,6 +150,7 @@ public final class NullModel {
     }
     own[Severity.SEVERE] = Math.max(own[Severity.SEVERE], own[Severity.MEDIUM]);
     tolerancesByLink.put(link, own);
+    adaptedLinks.set(link);
   }
 
   /** Returns the standard deviation of the persistent relative error of host links' mild rates. */
@@ -218,6 +221,10 @@ public final class NullModel {
     return channel < 2
         ? excessRates[band + channel * BAND_COUNT]
         : Math.max(excessRates[band], excessRates[band + BAND_COUNT]);
+  }
+
+  BitSet copyExcessLinks() {
+    return (BitSet) excessLinks.clone();
   }
 
   boolean hasExcess(int link) {
@@ -373,17 +380,13 @@ public final class NullModel {
     return exposure > 0 ? (count - Math.sqrt(count)) / exposure : 0;
   }
 
-  private Int2ObjectOpenHashMap<float[]> estimateExcesses(int firstLink, int endLink) {
-    Int2ObjectOpenHashMap<float[]> ratesByLink = new Int2ObjectOpenHashMap<>();
-    float[] rates = new float[2 * BAND_COUNT];
-    for (int link = firstLink; link < endLink; link++) {
-      boolean hasExcess = estimateExcess(2 * link, rates);
-      if (estimateExcess(2 * link + 1, rates) || hasExcess) {
-        ratesByLink.put(link, rates);
-        rates = new float[rates.length];
-      }
+  private void addExcess(int directedLink) {
+    int link = directedLink >> 1;
+    float[] rates = hasExcess(link) ? excessRatesByLink.get(link) : new float[2 * BAND_COUNT];
+    if (estimateExcess(directedLink, rates)) {
+      excessRatesByLink.put(link, rates);
+      excessLinks.set(link);
     }
-    return ratesByLink;
   }
 
   /**

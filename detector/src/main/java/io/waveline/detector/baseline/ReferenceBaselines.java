@@ -149,8 +149,13 @@ public final class ReferenceBaselines {
   private BitSet findDepartedLinks(Topology topology, LearnedWindow window) {
     BitSet links = (BitSet) window.changedLinks().clone();
     links.or(window.acceptedLinks());
-    for (int link = 0; link < topology.getLinkCount(); link++) {
-      if (window.baselines().getAge(link) >= REFERENCE_AGE || references.containsKey(link)) {
+    // A core link has no offsets, so it can depart only by an excess.
+    BitSet testedLinks = window.model().copyExcessLinks();
+    testedLinks.set(0, topology.getHostLinkCount());
+    BitSet referencedLinks = new BitSet();
+    references.keySet().forEach(referencedLinks::set);
+    for (int link = testedLinks.nextSetBit(0); link >= 0; link = testedLinks.nextSetBit(link + 1)) {
+      if (window.baselines().getAge(link) >= REFERENCE_AGE || referencedLinks.get(link)) {
         offsets.limitFall(link, window.hosts(), Reference.OFFSET_SLACK);
         if (window.model().hasExcess(link)
             || window.hosts().computeFall(link, offsets) > Reference.OFFSET_SLACK) {

@@ -1,5 +1,6 @@
 package io.waveline.detector.exporters;
 
+import io.waveline.common.OrderStatistics;
 import io.waveline.common.Windows;
 import io.waveline.detector.rounds.ExporterCounts;
 import io.waveline.detector.scoring.FabricLayout;
@@ -205,6 +206,7 @@ final class IntervalCheck {
   }
 
   private static double computeMedian(List<Rack> racks, ToDoubleFunction<Rack> getValue) {
-    return racks.stream().mapToDouble(getValue).sorted().toArray()[(racks.size() - 1) / 2];
+    return OrderStatistics.selectValue(
+        racks.stream().mapToDouble(getValue).toArray(), (racks.size() - 1) / 2);
   }
 }

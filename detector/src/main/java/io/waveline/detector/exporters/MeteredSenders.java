@@ -60,6 +60,9 @@ final class MeteredSenders {
 
   /** Returns {@link ExporterCorrection#meteredSenders}. */
   BitSet getSenders() {
+    if (previousSenders.isEmpty()) {
+      return currentSenders;
+    }
     BitSet senders = (BitSet) currentSenders.clone();
     senders.or(previousSenders);
     return senders;

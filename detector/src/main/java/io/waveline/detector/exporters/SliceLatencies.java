@@ -3,11 +3,11 @@ package io.waveline.detector.exporters;
 import static io.waveline.detector.exporters.ExporterModel.MAX_TIMEOUT_SECONDS;
 import static io.waveline.detector.exporters.ExporterModel.REQUIRED_TIMEOUT_SECONDS;
 
+import io.waveline.common.OrderStatistics;
 import io.waveline.detector.rounds.ExporterCounts;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -168,7 +168,7 @@ public final class SliceLatencies {
 
   /** Returns the least value that at most a quarter of {@code values} exceed. */
   private static int findUpperQuartile(IntArrayList values) {
-    Arrays.sort(values.elements(), 0, values.size());
-    return values.getInt(values.size() - 1 - values.size() / 4);
+    return OrderStatistics.selectValue(
+        values.elements(), values.size(), values.size() - 1 - values.size() / 4);
   }
 }

@@ -66,12 +66,11 @@ final class NearbyQueues {
       }
     }
     // Links that an incast fills together share its slow flows, so none of them need be a cause.
-    for (int link = 2 * topology.getHostLinkCount();
-        !candidates.isEmpty() && link < topology.getDirectedLinkCount();
-        link++) {
-      if (Incasts.isFilledBySurge(link, observation)) {
-        fullLinks.set(link);
-      }
+    if (!candidates.isEmpty()) {
+      Incasts.findSurges(observation)
+          .filter(
+              link -> !topology.isHostLink(link >> 1) && Incasts.isFilledBySurge(link, observation))
+          .forEach(fullLinks::set);
     }
   }
 

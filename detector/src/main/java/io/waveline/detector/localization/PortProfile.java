@@ -31,14 +31,15 @@ public final class PortProfile {
   /** Has a section of its own in the checkpoint. */
   public StaleIfindexes staleIfindexes = new StaleIfindexes();
 
-  public void learnWindow(CounterMap statistics, int switchCount) {
-    for (int device = 0; device < switchCount; device++) {
-      for (PortCheck check : PortCheck.values()) {
-        if (statistics.get(Statistic.PORT_CHECK.getKey(check.getIndex(device, false))) > 0) {
-          countsBySwitch.putIfAbsent(device, new float[PortCheck.COUNTER_COUNT]);
-        }
-      }
-    }
+  public void learnWindow(CounterMap statistics) {
+    statistics.forEachCounter(
+        Statistic.PORT_CHECK,
+        (index, count) -> {
+          if (count > 0 && PortCheck.isFailureIndex(index)) {
+            countsBySwitch.putIfAbsent(
+                index / PortCheck.COUNTER_COUNT, new float[PortCheck.COUNTER_COUNT]);
+          }
+        });
     countsBySwitch.forEach(
         (device, counts) -> {
           for (int index = 0; index < counts.length; index++) {

@@ -1,6 +1,7 @@
 package io.waveline.detector.observation;
 
 import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.baseline.LinkScans;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.detector.scoring.LinkSpeeds;
 import io.waveline.fabric.Topology;
@@ -112,24 +113,25 @@ public final class Capacities {
 
   /** Reports the speeds that are in another unit, or that the usual loads contradict. */
   public void addProblems(InputProblem.Collector problems) {
-    long overloadedCount =
-        IntStream.range(0, topology.getLinkCount())
+    int[] overloadedLinks =
+        LinkScans.findBusyLinks(baselines, MAX_LINK_UTILIZATION)
+            .map(directedLink -> directedLink >> 1)
             .filter(link -> getStatedUtilization(link) > MAX_LINK_UTILIZATION)
-            .count();
+            .distinct()
+            .toArray();
     double maxUtilization =
-        (double) overloadedCount > MAX_NOISY_LINK_SHARE * topology.getLinkCount()
+        overloadedLinks.length > MAX_NOISY_LINK_SHARE * topology.getLinkCount()
             ? MAX_LINK_UTILIZATION
             : MAX_NOISY_UTILIZATION;
-    for (int link = 0; link < topology.getLinkCount(); link++) {
-      if (LinkSpeeds.hasOtherUnit(topology, link)) {
-        problems.addSubject(
-            Kind.SPEED_UNITS, topology.getLinkId(link), topology.getSpeedGbps(link));
-      }
-      if (isSpeedOverstated(link)) {
-        problems.addSubject(
-            Kind.OVERSTATED_SPEEDS, topology.getLinkId(link), contradictedSpeedsGbps.get(link));
-      }
-      if (overloadedCount > 0 && getStatedUtilization(link) > maxUtilization) {
+    for (int link : FabricLayout.of(topology).getLinksWithOtherUnit()) {
+      problems.addSubject(Kind.SPEED_UNITS, topology.getLinkId(link), topology.getSpeedGbps(link));
+    }
+    for (int link : contradictedSpeedsGbps.keySet().intStream().sorted().toArray()) {
+      problems.addSubject(
+          Kind.OVERSTATED_SPEEDS, topology.getLinkId(link), contradictedSpeedsGbps.get(link));
+    }
+    for (int link : overloadedLinks) {
+      if (getStatedUtilization(link) > maxUtilization) {
         problems.addSubject(
             Kind.OVERLOADED_LINKS, topology.getLinkId(link), getStatedUtilization(link));
       }

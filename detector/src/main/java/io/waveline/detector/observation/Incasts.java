@@ -1,13 +1,18 @@
 package io.waveline.detector.observation;
 
+import io.waveline.detector.baseline.LinkScans;
 import io.waveline.detector.scoring.FastLog;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Recognizes surges of new flows, and the links that they fill. */
 public final class Incasts {
   private static final double SURGE_FACTOR = 2;
   private static final double SURGE_EVIDENCE = 8;
+
+  /** Fewer new flows cannot have that evidence. */
+  private static final double MIN_SURGE_COUNT = 5;
 
   /** A link's new flows can exceed their baseline by this factor without a cause. */
   private static final double USUAL_ARRIVAL_FACTOR = 1.2;
@@ -40,6 +45,17 @@ public final class Incasts {
             observation.getExpectedArrivalCount(directedLink));
   }
 
+  /** Returns the directed links for which {@link #hasSurge} holds. */
+  public static IntStream findSurges(Observation observation) {
+    return LinkScans.findSurges(
+            observation.baselines(),
+            observation.counts(),
+            SURGE_FACTOR * observation.model().getArrivalFactor(),
+            MIN_SURGE_COUNT,
+            observation.parallelism())
+        .filter(link -> hasSurge(link, observation));
+  }
+
   /** Returns whether a surge of new flows fills {@code directedLink}. */
   public static boolean isFilledBySurge(int directedLink, Observation observation) {
     return observation.getUtilization(directedLink) >= FULL_UTILIZATION
@@ -53,8 +69,10 @@ public final class Incasts {
    */
   public static Map<Integer, Double> findFloodedLinks(Observation observation) {
     Map<Integer, Double> utilizations = new TreeMap<>();
-    observation
-        .findDirectedLinks(link -> isFlooded(link, observation.getUtilization(link), observation))
+    IntStream.concat(
+            findSurges(observation),
+            LinkScans.findBusyLinks(observation.baselines(), FLOOD_UTILIZATION))
+        .filter(link -> isFlooded(link, observation.getUtilization(link), observation))
         .forEach(
             link -> utilizations.merge(link >> 1, observation.getUtilization(link), Math::max));
     return utilizations;

@@ -10,10 +10,7 @@ import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -39,7 +36,6 @@ public record Observation(
     boolean isWarmingUp,
     Parallelism parallelism) {
   private static final double MIN_EVIDENCE_SHARE = 0.25;
-  private static final int DIRECTED_LINKS_PER_TASK = 1 << 16;
 
   public Topology getTopology() {
     return context.topology();
@@ -129,25 +125,6 @@ public record Observation(
               / Math.max(1, baselines.getMeanExposure(2 * link + direction, Severity.STALLED));
     }
     return evidenceCount < MIN_EVIDENCE_SHARE * expectedCount;
-  }
-
-  /** Returns the directed links that satisfy the thread-safe {@code predicate}, in order. */
-  public IntStream findDirectedLinks(IntPredicate predicate) {
-    return parallelism
-        .mapRanges(
-            getTopology().getDirectedLinkCount(),
-            DIRECTED_LINKS_PER_TASK,
-            (firstLink, endLink) -> {
-              IntList links = new IntArrayList();
-              for (int link = firstLink; link < endLink; link++) {
-                if (predicate.test(link)) {
-                  links.add(link);
-                }
-              }
-              return links;
-            })
-        .stream()
-        .flatMapToInt(IntList::intStream);
   }
 
   public boolean isRouted(int link) {

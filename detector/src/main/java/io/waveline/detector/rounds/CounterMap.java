@@ -15,6 +15,9 @@ public final class CounterMap {
   /** From this size on, repeated keys are joined before the arrays grow. */
   private static final int MIN_COMPACTION_SIZE = 1 << 18;
 
+  /** Keys are partitioned by their high half, which is the {@link Statistic}, up to this count. */
+  private static final int KIND_COUNT = 64;
+
   private long[] keys = {};
   private long[] counts = {};
   private int size;
@@ -128,13 +131,48 @@ public final class CounterMap {
     if (isSorted) {
       return;
     }
-    LongArrays.radixSort(keys, counts, 0, size);
+    sortByKind();
     int oldSize = size;
     size = 0;
     for (int index = 0; index < oldSize; index++) {
       appendInOrder(keys[index], counts[index]);
     }
     isSorted = true;
+  }
+
+  /**
+   * The many counters of switches are added in order within each kind, so they only have to move.
+   */
+  private void sortByKind() {
+    int[] ends = new int[KIND_COUNT + 1];
+    for (int index = 0; index < size; index++) {
+      ends[getKind(keys[index]) + 1]++;
+    }
+    for (int kind = 0; kind < KIND_COUNT; kind++) {
+      ends[kind + 1] += ends[kind];
+    }
+    long[] movedKeys = new long[keys.length];
+    long[] movedCounts = new long[keys.length];
+    for (int index = 0; index < size; index++) {
+      int target = ends[getKind(keys[index])]++;
+      movedKeys[target] = keys[index];
+      movedCounts[target] = counts[index];
+    }
+    keys = movedKeys;
+    counts = movedCounts;
+    for (int kind = 0, start = 0; kind < KIND_COUNT; start = ends[kind++]) {
+      int end = start + 1;
+      while (end < ends[kind] && keys[end - 1] <= keys[end]) {
+        end++;
+      }
+      if (end < ends[kind]) {
+        LongArrays.radixSort(keys, counts, start, ends[kind]);
+      }
+    }
+  }
+
+  private static int getKind(long key) {
+    return (int) Math.min(KIND_COUNT - 1, key >>> Integer.SIZE);
   }
 
   private void appendInOrder(long key, long count) {

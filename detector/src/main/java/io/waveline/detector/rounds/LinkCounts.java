@@ -16,13 +16,16 @@ import java.util.List;
 public final class LinkCounts {
   public static final int CHANNEL_COUNT = 4;
 
+  /** See {@link LinkRows#LOAD}. */
+  public static final float BYTES_PER_LOAD_UNIT = 0x1p10f;
+
   private static final float WEIGHT_SCALE = 1f / LinkRows.FULL_WEIGHT;
 
   /** The length of a column, in whole blocks. */
   private final int rowCount;
 
-  /** The columns of {@link LinkRows}, one after another. */
-  private final float[] table;
+  /** By column of {@link LinkRows} and directed link. The deferred columns are empty. */
+  private final float[][] table = new float[LinkRows.COLUMN_COUNT][];
 
   /**
    * The scored records with squared weights, of data and then of ACKs; empty without opaque hashes.
@@ -43,7 +46,8 @@ public final class LinkCounts {
     traceStride = sample.stride();
     mildStride = sample.mildStride();
     rowCount = Math.ceilDiv(topology.getDirectedLinkCount(), BLOCK_ROWS) * BLOCK_ROWS;
-    table = new float[rowCount * LinkRows.COLUMN_COUNT];
+    Arrays.setAll(
+        table, column -> new float[(LinkRows.DEFERRED_COLUMNS >> column & 1) == 0 ? rowCount : 0]);
     RowBlocks blocks = new RowBlocks(readers);
     squares = new float[blocks.readBlock() ? 2 * rowCount : 0];
     for (boolean hasBlock = squares.length > 0; hasBlock; hasBlock = blocks.readBlock()) {
@@ -59,10 +63,9 @@ public final class LinkCounts {
       }
       moveBlock(blocks, 1);
     }
-    int offset = LinkRows.UNTRACED_AMBIGUOUS * rowCount;
     untracedAmbiguousCounts =
-        Arrays.copyOfRange(table, offset, offset + 2 * topology.getHostLinkCount());
-    Arrays.fill(table, offset, offset + untracedAmbiguousCounts.length, 0);
+        Arrays.copyOf(table[LinkRows.UNTRACED_AMBIGUOUS], 2 * topology.getHostLinkCount());
+    Arrays.fill(table[LinkRows.UNTRACED_AMBIGUOUS], 0, untracedAmbiguousCounts.length, 0);
     if (traceStride > 1) {
       addUntracedRecords(2 * topology.getHostLinkCount(), LinkRows.SCORED, 0);
       addUntracedRecords(2 * topology.getHostLinkCount(), LinkRows.ACK_SCORED, rowCount);
@@ -117,15 +120,17 @@ public final class LinkCounts {
   }
 
   public float getArrivalCount(int directedLink) {
-    return Math.max(
-        0,
-        getValue(directedLink, LinkRows.SCORED)
-            + getValue(directedLink, LinkRows.UNSCORED)
-            - getValue(directedLink, LinkRows.NON_ARRIVALS));
+    return countArrivals(
+        getValue(directedLink, LinkRows.SCORED) + getValue(directedLink, LinkRows.UNSCORED),
+        getValue(directedLink, LinkRows.NON_ARRIVALS));
+  }
+
+  public static float countArrivals(float recordCount, float nonArrivalCount) {
+    return Math.max(0, recordCount - nonArrivalCount);
   }
 
   public float getLoadBytes(int directedLink) {
-    return getValue(directedLink, LinkRows.LOAD) * 0x1p10f;
+    return getValue(directedLink, LinkRows.LOAD) * BYTES_PER_LOAD_UNIT;
   }
 
   /**
@@ -136,9 +141,12 @@ public final class LinkCounts {
     return Math.sqrt(getDeferredValue(directedLink, LinkRows.LOAD_VARIANCE)) * 0x1p20;
   }
 
-  /** Copies a column of {@link LinkRows} for {@code count} directed links to {@code target}. */
-  public void copyColumn(int column, int firstRow, int count, float[] target) {
-    System.arraycopy(table, column * rowCount + firstRow, target, 0, count);
+  /**
+   * Returns a column of {@link LinkRows} by directed link, for a pass over many. Callers do not
+   * modify it.
+   */
+  public float[] getColumn(int column) {
+    return table[column];
   }
 
   /** Takes the {@link EvidenceSummary#getDeferredCounts} of the sorted candidate {@code links}. */
@@ -159,7 +167,7 @@ public final class LinkCounts {
   }
 
   private float getValue(int directedLink, int column) {
-    return table[column * rowCount + directedLink];
+    return table[column][directedLink];
   }
 
   private static int getRow(int link, int channel) {
@@ -171,11 +179,12 @@ public final class LinkCounts {
    * to hold only outliers would otherwise seem to slow all of its flows.
    */
   private void addUntracedRecords(int firstRow, int column, int squaresOffset) {
+    float[] values = table[column];
     for (int row = firstRow; row < rowCount; row++) {
-      float scored = table[column * rowCount + row];
+      float scored = values[row];
       if (scored > 0) {
         float probability = squares.length == 0 ? 1 : squares[squaresOffset + row] / scored;
-        table[column * rowCount + row] += (traceStride - 1) * probability;
+        values[row] += (traceStride - 1) * probability;
         if (squares.length > 0) {
           squares[squaresOffset + row] += (traceStride - 1) * probability * probability;
         }
@@ -190,11 +199,8 @@ public final class LinkCounts {
 
   private void moveBlock(RowBlocks blocks, float scale) {
     for (int column = 0; column < LinkRows.COLUMN_COUNT; column++) {
-      if (blocks.masks[column] != 0) {
-        addColumn(blocks, column, scale, table, column * rowCount);
-      }
+      blocks.moveValues(column, scale, table[column]);
     }
-    Arrays.fill(blocks.values, 0);
   }
 
   private static void addColumn(

@@ -17,4 +17,9 @@ public enum PortCheck {
   public int getIndex(int device, boolean isPassed) {
     return device * COUNTER_COUNT + 2 * ordinal() + (isPassed ? 0 : 1);
   }
+
+  /** Returns whether a result of {@link #getIndex} is that of failed checks. */
+  public static boolean isFailureIndex(int index) {
+    return index % 2 == 1;
+  }
 }

@@ -64,6 +64,18 @@ final class RowBlocks {
     return block != END;
   }
 
+  /**
+   * Adds {@code scale} times a column of the current block to its rows of {@code target}, and
+   * clears it.
+   */
+  void moveValues(int column, float scale, float[] target) {
+    for (long rows = masks[column]; rows != 0; rows &= rows - 1) {
+      int row = Long.numberOfTrailingZeros(rows);
+      target[getFirstRow() + row] += scale * values[column * BLOCK_ROWS + row];
+      values[column * BLOCK_ROWS + row] = 0;
+    }
+  }
+
   int getFirstRow() {
     return block * BLOCK_ROWS;
   }

@@ -8,6 +8,7 @@ import static io.waveline.detector.scoring.LogThroughput.sumCounts;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Estimates the healthy density of a group's log throughput. A small group has not seen its rare
@@ -37,7 +38,7 @@ final class Densities {
   private static final float MIN_DENSITY = 1e-12f;
 
   private final Map<Long, float[]> residualsByPool = new HashMap<>();
-  private final Map<Long, float[]> densitiesByPool = new HashMap<>();
+  private final Map<Long, float[]> densitiesByPool = new ConcurrentHashMap<>();
 
   /** Adds a group to its pools. All calls must precede {@link #estimateDensity}. */
   void addGroup(long key, float[] histogram) {
@@ -48,7 +49,7 @@ final class Densities {
     }
   }
 
-  /** {@code histogram} must not be empty. */
+  /** {@code histogram} must not be empty. Any thread may call it. */
   float[] estimateDensity(long key, float[] histogram) {
     float[] prior = estimatePoolDensity(GroupKey.getTailPools(key), 0);
     return prior.length == 0

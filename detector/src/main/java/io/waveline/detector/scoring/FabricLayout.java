@@ -33,6 +33,7 @@ public final class FabricLayout {
   private final int[] pods;
   private final int[] switchesByTier;
   private final int[] upperSwitches;
+  private final int[] linksWithOtherUnit;
   private final boolean hasUpperExporters;
   private final boolean isAllSamplingVerified;
   private final double[] outboundSpeedsGbps;
@@ -88,6 +89,10 @@ public final class FabricLayout {
             .mapToDouble(link -> LinkSpeeds.getSpeedGbps(topology, link))
             .max()
             .orElse(0);
+    linksWithOtherUnit =
+        IntStream.range(0, topology.getLinkCount())
+            .filter(link -> LinkSpeeds.hasOtherUnit(topology, link))
+            .toArray();
     hostProfiles = new long[topology.getHostLinkCount()];
     for (int link = 0; link < hostProfiles.length; link++) {
       int device = topology.getTargetDevice(2 * link);
@@ -167,6 +172,11 @@ public final class FabricLayout {
   /** Returns the switches without hosts, lowest tier first. Callers do not modify the array. */
   public int[] getUpperSwitches() {
     return upperSwitches;
+  }
+
+  /** See {@link LinkSpeeds#hasOtherUnit}. Callers do not modify the array. */
+  public int[] getLinksWithOtherUnit() {
+    return linksWithOtherUnit;
   }
 
   public boolean isAllSamplingVerified() {

@@ -11,6 +11,7 @@ import static io.waveline.detector.scoring.LogThroughput.sumCounts;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.window.Parallelism;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -43,6 +44,7 @@ public final class PeerModel {
 
   private static final double SIGN_TEST_DEVIATIONS = 4;
   private static final int MAX_BORROW_DISTANCE = 3;
+  private static final int GROUPS_PER_TASK = 256;
 
   private final TreeMap<Long, float[]> groups = new TreeMap<>();
 
@@ -59,6 +61,10 @@ public final class PeerModel {
 
   /** Ranks the pooled windows, with lower thresholds where the latest had a general slowdown. */
   public ThresholdTable createThresholds() {
+    return createThresholds(Parallelism.NONE);
+  }
+
+  public ThresholdTable createThresholds(Parallelism parallelism) {
     Densities densities = new Densities();
     TreeMap<Long, float[]> pools = new TreeMap<>();
     groups.forEach(
@@ -71,13 +77,13 @@ public final class PeerModel {
           }
         });
     List<Ranking> rankings = new ArrayList<>();
-    groups.forEach(
-        (key, histogram) -> {
-          float[] widened = borrowFromNeighbors(key, addNewConnections(key, histogram));
-          if (sumCounts(widened) >= MIN_RECORD_COUNT) {
-            rankings.add(rankGroup(key, densities.estimateDensity(key, widened), widened));
-          }
-        });
+    List<Map.Entry<Long, float[]>> entries = List.copyOf(groups.entrySet());
+    parallelism
+        .mapRanges(
+            entries.size(),
+            GROUPS_PER_TASK,
+            (start, end) -> rankGroups(entries.subList(start, end), densities))
+        .forEach(rankings::addAll);
     pools.forEach(
         (key, histogram) -> {
           if (sumCounts(histogram) >= PREFERRED_RECORD_COUNT) {
@@ -106,6 +112,18 @@ public final class PeerModel {
     float[] merged = histogram.clone();
     addShifted(others, 0, merged);
     return merged;
+  }
+
+  private List<Ranking> rankGroups(List<Map.Entry<Long, float[]>> entries, Densities densities) {
+    List<Ranking> rankings = new ArrayList<>();
+    for (Map.Entry<Long, float[]> entry : entries) {
+      long key = entry.getKey();
+      float[] widened = borrowFromNeighbors(key, addNewConnections(key, entry.getValue()));
+      if (sumCounts(widened) >= MIN_RECORD_COUNT) {
+        rankings.add(rankGroup(key, densities.estimateDensity(key, widened), widened));
+      }
+    }
+    return rankings;
   }
 
   private Ranking rankGroup(long key, float[] density, float[] histogram) {

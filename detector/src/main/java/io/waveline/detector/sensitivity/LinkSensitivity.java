@@ -27,28 +27,34 @@ public final class LinkSensitivity {
    * A smaller fabric has all its steps in every verdict. A larger one samples this many for the
    * median.
    */
-  private static final int MAX_SMALL_LINK_COUNT = 4096;
+  private static final int MAX_SMALL_LINK_COUNT = LinkRotation.MIN_RANGE_LENGTH;
 
   private final Observation observation;
   private final LossResponse response;
   private final IntToDoubleFunction sampledLosses;
   private final double minEvidence;
+  private final LinkRotation rotation;
 
   /**
-   * {@code sampledLosses} returns the smallest loss that the sampled ACKs of a directed link show.
+   * Advances {@code rotation}. {@code sampledLosses} returns the smallest loss that the sampled
+   * ACKs of a directed link show.
    */
   public LinkSensitivity(
-      Observation observation, ThresholdTable thresholds, IntToDoubleFunction sampledLosses) {
+      Observation observation,
+      ThresholdTable thresholds,
+      IntToDoubleFunction sampledLosses,
+      LinkRotation rotation) {
+    this.rotation = rotation;
     this.observation = observation;
     this.sampledLosses = sampledLosses;
     response = new LossResponse(observation.peers(), thresholds);
     minEvidence = Hypotheses.computeThreshold(observation.getTopology());
+    rotation.advanceRange(this::findStep, observation.parallelism());
   }
 
   /** Returns whether the loss of {@link DetectableLosses#MAX_MONITORED_STEP} would be named. */
   public boolean isMonitored(int link) {
-    return isDetectable(2 * link, DetectableLosses.MAX_MONITORED_STEP)
-        && isDetectable(2 * link + 1, DetectableLosses.MAX_MONITORED_STEP);
+    return rotation.getStep(link) <= DetectableLosses.MAX_MONITORED_STEP;
   }
 
   public DetectableLosses createReport() {
@@ -56,7 +62,7 @@ public final class LinkSensitivity {
     int stride = Math.max(1, Math.ceilDiv(linkCount, MAX_SMALL_LINK_COUNT));
     int[] sampledSteps =
         IntStream.iterate(0, link -> link < linkCount, link -> link + stride)
-            .map(this::findStep)
+            .map(rotation::getStep)
             .sorted()
             .toArray();
     Double median =
@@ -66,12 +72,12 @@ public final class LinkSensitivity {
     }
     byte[] steps = new byte[linkCount];
     for (int link = 0; link < linkCount; link++) {
-      steps[link] = (byte) findStep(link);
+      steps[link] = (byte) rotation.getStep(link);
     }
     return new DetectableLosses(median, DetectableLosses.encodeSteps(steps));
   }
 
-  /** Searches from the monitored step, so that the result agrees with {@link #isMonitored}. */
+  /** Searches from the monitored step, near which most links are. */
   private int findStep(int link) {
     IntPredicate isNamed = step -> isDetectable(2 * link, step) && isDetectable(2 * link + 1, step);
     int step = DetectableLosses.MAX_MONITORED_STEP;

@@ -162,7 +162,8 @@ final class Deduplicator {
     }
     tallies.sort(Comparator.comparing(StreamTally::getKey));
     StreamTally.finishAll(tallies);
-    return new InputSummary(sum, tallies, changedAgents, rejected, remoteRecords);
+    return new InputSummary(
+        sum, InputSummary.encodeTallies(tallies), changedAgents, rejected, remoteRecords);
   }
 
   private void sampleRecords(

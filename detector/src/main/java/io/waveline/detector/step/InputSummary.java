@@ -5,19 +5,22 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.coverage.RemoteRecords;
 import io.waveline.coverage.StreamTally;
-import java.util.Comparator;
+import io.waveline.window.Parallelism;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Which messages a set of workers counted.
  *
  * @param messageDigest the sum of the messages' content hashes, in which order cannot matter
- * @param tallies sorted by stream
+ * @param encodedTallies each worker's list of tallies, sorted by stream. Only the localizer decodes
+ *     them
  * @param changedAgents the sFlow agents that have a datagram in the window
  */
 record InputSummary(
     ContentHash messageDigest,
-    List<StreamTally> tallies,
+    List<byte[]> encodedTallies,
     SflowHistory changedAgents,
     RejectedMessages rejected,
     RemoteRecords remoteRecords) {
@@ -38,18 +41,35 @@ record InputSummary(
             parts.stream().mapToLong(part -> part.messageDigest.high()).sum(),
             parts.stream().mapToLong(part -> part.messageDigest.low()).sum()),
         parts.stream()
-            .flatMap(part -> part.tallies.stream())
-            .sorted(Comparator.comparing(StreamTally::getKey))
+            .flatMap(part -> part.encodedTallies.stream())
+            .sorted(Arrays::compare)
             .toList(),
         changedAgents,
         rejected,
         remoteRecords);
   }
 
+  static List<byte[]> encodeTallies(List<StreamTally> tallies) {
+    return tallies.isEmpty()
+        ? List.of()
+        : List.of(new BinaryWriter().writeList(tallies, StreamTally::writeTo).toByteArray());
+  }
+
+  /** Returns all tallies, sorted by stream. */
+  List<StreamTally> decodeTallies(Parallelism parallelism) {
+    List<StreamTally> tallies = new ArrayList<>();
+    parallelism
+        .mapElements(
+            encodedTallies, encoded -> new BinaryReader(encoded).readList(StreamTally::readFrom))
+        .forEach(tallies::addAll);
+    tallies.sort((left, right) -> left.getKey().compareTo(right.getKey()));
+    return tallies;
+  }
+
   static InputSummary readFrom(BinaryReader reader) {
     return new InputSummary(
         ContentHash.readFrom(reader),
-        reader.readList(StreamTally::readFrom),
+        reader.readList(BinaryReader::readBytes),
         SflowHistory.readFrom(reader, _ -> true),
         RejectedMessages.readFrom(reader),
         RemoteRecords.readFrom(reader));
@@ -57,7 +77,7 @@ record InputSummary(
 
   void writeTo(BinaryWriter writer) {
     messageDigest.writeTo(writer);
-    writer.writeList(tallies, StreamTally::writeTo);
+    writer.writeList(encodedTallies, (tallies, _) -> writer.writeBytes(tallies));
     changedAgents.writeTo(writer);
     rejected.writeTo(writer);
     remoteRecords.writeTo(writer);

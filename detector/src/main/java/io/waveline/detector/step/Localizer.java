@@ -5,6 +5,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.common.LittleEndian;
 import io.waveline.coverage.CoverageEstimator;
+import io.waveline.coverage.StreamTally;
 import io.waveline.coverage.WindowCoverage;
 import io.waveline.detector.Detection;
 import io.waveline.detector.Detector;
@@ -142,13 +143,13 @@ public final class Localizer {
             ? List.of(new BinaryReader(new WindowWorker(context, List.of()).answer(query)))
             : summaries.stream().map(BinaryReader::new).toList();
     InputSummary input = Summaries.readInput(readers);
-    if (input != null) {
-      input.messageDigest().writeTo(digestInput);
-      sflowHistory.addWindow(input.changedAgents());
-      rejected = input.rejected();
-      emptyWindowCount = input.tallies().isEmpty() ? emptyWindowCount + 1 : 0;
-      coverage = coverageEstimator.advance(context, input.tallies(), input.remoteRecords());
-    }
+    parallelism.runTasks(
+        () -> {
+          if (input != null) {
+            acceptInput(input);
+          }
+        },
+        () -> detector.readSummaries(readers));
     Objects.requireNonNull(coverage, "a later summary arrived before the first round's");
     byte[] nextQuery = detector.accept(readers, coverage);
     if (nextQuery == null) {
@@ -156,6 +157,15 @@ public final class Localizer {
     } else {
       query = new BinaryWriter().writeBoolean(false).writeBytes(nextQuery).toByteArray();
     }
+  }
+
+  private void acceptInput(InputSummary input) {
+    input.messageDigest().writeTo(digestInput);
+    sflowHistory.addWindow(input.changedAgents());
+    rejected = input.rejected();
+    List<StreamTally> tallies = input.decodeTallies(parallelism);
+    emptyWindowCount = tallies.isEmpty() ? emptyWindowCount + 1 : 0;
+    coverage = coverageEstimator.advance(context, tallies, input.remoteRecords(), parallelism);
   }
 
   public boolean isDone() {

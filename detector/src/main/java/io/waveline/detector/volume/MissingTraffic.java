@@ -71,8 +71,7 @@ public final class MissingTraffic implements FaultSource {
   public void advanceWindow(Observation observation) {
 
     drops.entrySet().removeIf(entry -> entry.getValue().hasEnded(entry.getKey(), observation));
-    observation
-        .findDirectedLinks(link -> VolumeDrop.hasDropped(link, observation))
+    VolumeDrop.findDroppedLinks(observation)
         .forEach(link -> drops.computeIfAbsent(link, key -> VolumeDrop.create(key, observation)));
     measureRoutes(observation);
     if (observation.coverage().isComplete()) {

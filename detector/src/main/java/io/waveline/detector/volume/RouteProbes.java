@@ -7,7 +7,9 @@ import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.tracing.LinkBundle;
 import io.waveline.fabric.tracing.Tracer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -28,6 +30,7 @@ final class RouteProbes {
   /** Its sequence is specified, and so is the same on every node. */
   private final Random random = new Random(1);
 
+  private final Map<Integer, int[]> lowerDevicesBySwitch = new HashMap<>();
   private final List<FlowKey> probes;
 
   RouteProbes(RoutingView routing, int directedLink) {
@@ -93,13 +96,16 @@ final class RouteProbes {
     if (topology.isHost(device)) {
       return device;
     }
-    int[] lowerDevices =
-        IntStream.range(0, topology.getPortCount(device))
-            .map(port -> topology.getTargetDevice(topology.getEgressLink(device, port)))
-            .filter(neighbor -> topology.getTier(neighbor) < topology.getTier(device))
-            .toArray();
+    int[] lowerDevices = lowerDevicesBySwitch.computeIfAbsent(device, this::listLowerDevices);
     return lowerDevices.length == 0
         ? drawHost()
         : drawHostBelow(lowerDevices[random.nextInt(lowerDevices.length)]);
+  }
+
+  private int[] listLowerDevices(int device) {
+    return IntStream.range(0, topology.getPortCount(device))
+        .map(port -> topology.getTargetDevice(topology.getEgressLink(device, port)))
+        .filter(neighbor -> topology.getTier(neighbor) < topology.getTier(device))
+        .toArray();
   }
 }

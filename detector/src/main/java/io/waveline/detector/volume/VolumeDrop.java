@@ -3,6 +3,7 @@ package io.waveline.detector.volume;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
+import io.waveline.detector.baseline.LinkScans;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
@@ -60,7 +61,17 @@ record VolumeDrop(
 
   private static final float UNMEASURED = -1;
 
-  static boolean hasDropped(int directedLink, Observation observation) {
+  static IntStream findDroppedLinks(Observation observation) {
+    return LinkScans.findDrops(
+            observation.baselines(),
+            observation.counts(),
+            DROPPED_SHARE,
+            MIN_USUAL_COUNT / 2,
+            observation.parallelism())
+        .filter(link -> hasDropped(link, observation));
+  }
+
+  private static boolean hasDropped(int directedLink, Observation observation) {
     float usualCount = getUsualCount(directedLink, observation);
     // A link in series with one that just has enough records may have slightly fewer.
     return usualCount >= getMinUsualCount(directedLink, observation) / 2

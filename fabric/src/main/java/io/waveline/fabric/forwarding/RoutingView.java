@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The routes of one topology over an inclusive span of time. Immutable and thread-safe. */
@@ -214,12 +213,14 @@ public final class RoutingView {
 
   /** Returns the routed directed links from {@code device} to the devices of {@code targetTier}. */
   public int[] listRoutedLinks(int device, int targetTier) {
-    return IntStream.range(0, topology.getPortCount(device))
-        .map(port -> topology.getEgressLink(device, port))
-        .filter(
-            link ->
-                topology.getTier(topology.getTargetDevice(link)) == targetTier && isRouted(link))
-        .toArray();
+    IntArrayList links = new IntArrayList();
+    for (int port = 0; port < topology.getPortCount(device); port++) {
+      int link = topology.getEgressLink(device, port);
+      if (topology.getTier(topology.getTargetDevice(link)) == targetTier && isRouted(link)) {
+        links.add(link);
+      }
+    }
+    return links.toIntArray();
   }
 
   /** Returns whether a route uses {@code link}, be it only for addresses outside the inventory. */
