@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * but vanished from the link or from its group: the host links, or the uplinks, of one switch. Each
  * direction is judged by itself, and stays in {@link StoppedLinks} until its records return.
  *
- * <p>A link with its usual records keeps its cause until {@link LinkRotation} makes it due.
+ * <p>While a link has its usual records, they are tested again only when {@link LinkRotation} makes
+ * it due.
  */
 final class LinkClassifier {
   /** Fewer scorable records than this cannot reach the alarm threshold within a minute. */
@@ -212,10 +213,10 @@ final class LinkClassifier {
       boolean isUsual = isGroupUsual && !unusualLinks.get(link);
       Cause cause;
       if (isUsual && rotation.isSteady(link)) {
-        cause = showsLoss.test(link) ? null : Cause.UNDETECTABLE_LOSS;
+        cause = findCauseWithUsualRecords(link);
       } else {
         cause = findCause(link);
-        rotation.setSteady(link, isUsual && (cause == null || cause == Cause.UNDETECTABLE_LOSS));
+        rotation.setSteady(link, isUsual && cause == findCauseWithUsualRecords(link));
       }
 
       if ((cause == Cause.STOPPED_RECORDS || cause == Cause.ONE_DIRECTION) && isStandby(link)) {
@@ -318,6 +319,10 @@ final class LinkClassifier {
       // Its baseline would take minutes to fall below the limit.
       return Cause.UNCOVERED_LINKS;
     }
+    return findCauseWithUsualRecords(link);
+  }
+
+  private @Nullable Cause findCauseWithUsualRecords(int link) {
     if (!showsLoss.test(link)) {
       return Cause.UNDETECTABLE_LOSS;
     }

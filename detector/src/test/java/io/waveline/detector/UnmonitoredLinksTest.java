@@ -112,6 +112,27 @@ class UnmonitoredLinksTest {
     assertThat(countLinksAfter(1)).isEqualTo(Map.of(Cause.LINK_SETS, UPLINK_COUNT));
   }
 
+  /** The active links are due in one of three windows, so each phase is tested. */
+  @ParameterizedTest
+  @CsvSource({"9", "10", "11"})
+  void reportsChangesOfALargeFabricInTheirFirstWindow(int healthyWindowCount) {
+    fabric.idleHostCount = 2 * DetectableLosses.MAX_SMALL_LINK_COUNT;
+    fabric.statedHash = EcmpHash.OPAQUE;
+    assertThat(countLinksAfter(healthyWindowCount))
+        .isEqualTo(Map.of(Cause.UNCOVERED_LINKS, fabric.idleHostCount));
+    fabric.reportsInterfaces = false;
+    omitRecords(record -> isFirstHost(record.sourceLow));
+    assertThat(countLinksAfter(1))
+        .isEqualTo(
+            Map.of(
+                Cause.UNCOVERED_LINKS,
+                fabric.idleHostCount,
+                Cause.LINK_SETS,
+                UPLINK_COUNT,
+                Cause.STOPPED_RECORDS,
+                1));
+  }
+
   @Test
   void identifiesMoreLinksThanItGivesAsExamples() {
     fabric.idleHostCount = 30;

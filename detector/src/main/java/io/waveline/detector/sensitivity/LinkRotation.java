@@ -2,6 +2,7 @@ package io.waveline.detector.sensitivity;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
 import io.waveline.window.Parallelism;
 import io.waveline.window.verdict.DetectableLosses;
 import java.util.Arrays;
@@ -13,11 +14,9 @@ import java.util.function.IntUnaryOperator;
  * different links at once.
  */
 public final class LinkRotation {
-  /** A smaller fabric has all links in every window's range. */
-  static final int MIN_RANGE_LENGTH = 4096;
-
-  /** Every link is due once a minute. */
-  private static final int MAX_RANGE_COUNT = 12;
+  private static final int MIN_RANGE_LENGTH = DetectableLosses.MAX_SMALL_LINK_COUNT;
+  private static final int MAX_RANGE_COUNT =
+      (int) (DetectableLosses.LISTING_INTERVAL_MS / Windows.LENGTH_MS);
 
   private static final int STEP_MASK = 0x3f;
   private static final int STEADY_BIT = 0x40;
@@ -40,10 +39,7 @@ public final class LinkRotation {
     this.nextLink = nextLink;
   }
 
-  /**
-   * Returns whether only its step decided whether {@code link} is monitored, when that was last
-   * tested.
-   */
+  /** Returns whether the records of {@code link} passed all tests when it was last due. */
   public boolean isSteady(int link) {
     return (entries[link] & STEADY_BIT) != 0;
   }

@@ -23,12 +23,6 @@ public final class LinkSensitivity {
   /** The null model tolerates this multiple of a link's healthy outliers. */
   private static final double TOLERANCE = 1.5;
 
-  /**
-   * A smaller fabric has all its steps in every verdict. A larger one samples this many for the
-   * median.
-   */
-  private static final int MAX_SMALL_LINK_COUNT = LinkRotation.MIN_RANGE_LENGTH;
-
   private final Observation observation;
   private final LossResponse response;
   private final IntToDoubleFunction sampledLosses;
@@ -59,7 +53,7 @@ public final class LinkSensitivity {
 
   public DetectableLosses createReport() {
     int linkCount = observation.getTopology().getLinkCount();
-    int stride = Math.max(1, Math.ceilDiv(linkCount, MAX_SMALL_LINK_COUNT));
+    int stride = Math.max(1, Math.ceilDiv(linkCount, DetectableLosses.MAX_SMALL_LINK_COUNT));
     int[] sampledSteps =
         IntStream.iterate(0, link -> link < linkCount, link -> link + stride)
             .map(rotation::getStep)

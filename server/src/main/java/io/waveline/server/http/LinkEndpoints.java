@@ -42,6 +42,7 @@ public final class LinkEndpoints {
    * @param safeToDrain absent if the routes or the load are not known; {@code drainReason} says why
    * @param detectableLoss the smallest loss that would be named within 120 s; absent if there is
    *     none, or no recent estimate
+   * @param detectableLossMaxAgeS how long before {@code window} it may have been estimated
    * @param window the window of {@code explanation}
    * @param explanation absent unless the link is among those with the most evidence
    * @param evidenceExpired whether the window is too old to have explanations
@@ -54,6 +55,7 @@ public final class LinkEndpoints {
       @Nullable Boolean safeToDrain,
       String drainReason,
       @Nullable Double detectableLoss,
+      @Nullable Long detectableLossMaxAgeS,
       @Nullable WindowLine window,
       @Nullable LinkExplanation explanation,
       boolean evidenceExpired) {}
@@ -165,6 +167,7 @@ public final class LinkEndpoints {
     } else {
       drain = describeDrain(routing.get(), id, health, snapshot.verdict());
     }
+    Optional<LinkLosses.Estimate> loss = LinkLosses.findDetectableLoss(node, snapshot, id);
     Responses.sendJson(
         context,
         new LinkStatus(
@@ -180,7 +183,8 @@ public final class LinkEndpoints {
             routing.map(_ -> !health.isDrained(id)).orElse(null),
             drain.isSafe,
             drain.reason,
-            LinkLosses.findDetectableLoss(node, snapshot, id).orElse(null),
+            loss.map(LinkLosses.Estimate::rate).orElse(null),
+            loss.map(LinkLosses.Estimate::maxAgeS).orElse(null),
             snapshot.recentWindows().stream().findFirst().orElse(null),
             findExplanation(fabric.findWholeVerdict(), id).orElse(null),
             snapshot.verdict() != null && fabric.findWholeVerdict() == null));

@@ -12,7 +12,14 @@ import java.util.Optional;
 public final class LinkLosses {
   private LinkLosses() {}
 
-  public static Optional<Double> findDetectableLoss(
+  /**
+   * A detectable loss and its age.
+   *
+   * @param maxAgeS how long before the latest window {@code rate} may have been derived
+   */
+  public record Estimate(double rate, long maxAgeS) {}
+
+  public static Optional<Estimate> findDetectableLoss(
       NodeAccess node, FabricSnapshot snapshot, String linkId) {
     Verdict latest = snapshot.verdict();
     if (latest == null
@@ -45,8 +52,11 @@ public final class LinkLosses {
                       (analyzer, callback) ->
                           analyzer.getRouting().loadTopology(startMs, callback));
               int link = topology.findLink(linkId);
-              return DetectableLosses.findRate(
-                  link == Topology.NONE ? DetectableLosses.NO_STEP : steps[link]);
+              Double rate =
+                  DetectableLosses.findRate(
+                      link == Topology.NONE ? DetectableLosses.NO_STEP : steps[link]);
+              long maxAgeMs = latestMs - startMs + DetectableLosses.getMaxStepAgeMs(steps.length);
+              return rate == null ? null : new Estimate(rate, maxAgeMs / 1000);
             });
   }
 

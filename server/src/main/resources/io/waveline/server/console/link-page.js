@@ -109,6 +109,9 @@ const createState = (status, selectedMs) => [
       status.detectable_loss === undefined
         ? "none is known"
         : `${Number((100 * status.detectable_loss).toPrecision(2))}%`,
+      status.detectable_loss_max_age_s
+        ? ` (estimated up to ${status.detectable_loss_max_age_s} s earlier)`
+        : [],
     ),
     status.routed === false ? createNote("The link is drained.") : [],
     status.open_advisories.map((advisory) =>

@@ -158,6 +158,7 @@ paths:
                   drain_reason: {type: string}
                   evidence_expired: {type: boolean, description: Whether the window is too old to have an explanation.}
                   detectable_loss: {type: number, description: "The smallest loss in either direction that would be named within 120 s. Absent if none up to 0.2 would be, or without a recent estimate."}
+                  detectable_loss_max_age_s: {type: integer, description: "How long before `window` that loss may have been estimated: 0 on a fabric of up to 4,096 links, and 55 to 110 on a larger one."}
                   open_advisories: {type: array, items: {$ref: "#/components/schemas/AdvisoryEvent"}}
                   window: {$ref: "#/components/schemas/Window"}
                   explanation: {$ref: "#/components/schemas/Explanation"}

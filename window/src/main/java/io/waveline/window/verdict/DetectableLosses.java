@@ -1,6 +1,7 @@
 package io.waveline.window.verdict;
 
 import io.waveline.common.Compression;
+import io.waveline.common.Windows;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
@@ -23,11 +24,22 @@ public record DetectableLosses(@Nullable Double median, @Nullable String steps) 
   /** A window that starts at a multiple of this has {@link #steps}. */
   public static final long LISTING_INTERVAL_MS = 60_000;
 
+  /**
+   * Up to this many links, every window derives and lists all steps. A larger fabric derives each
+   * link's once in {@link #LISTING_INTERVAL_MS}, and samples this many for the median.
+   */
+  public static final int MAX_SMALL_LINK_COUNT = 4096;
+
   /** A link is monitored only if this loss would be named. */
   public static final int MAX_MONITORED_STEP = RATES.indexOf(0.05);
 
   public static @Nullable Double findRate(int step) {
     return step < NO_STEP ? RATES.get(step) : null;
+  }
+
+  /** Returns how long before its window a listed step may have been derived. */
+  public static long getMaxStepAgeMs(int linkCount) {
+    return linkCount <= MAX_SMALL_LINK_COUNT ? 0 : LISTING_INTERVAL_MS - Windows.LENGTH_MS;
   }
 
   public static String encodeSteps(byte[] stepByLink) {
