@@ -15,7 +15,7 @@ from pathlib import Path
 from lab.frr import cables, daemons
 from lab.frr.check import Check
 from lab.frr.daemons import FabricError
-from lab.frr.deployment import HTTP_PORT, WAVELINE, Deployment, report_progress
+from lab.frr.deployment import HTTP_PORT, WAVELINE, Deployment, RunningFabric, report_progress
 from lab.frr.drain_check import DrainCheck, DrainDeployment
 from lab.frr.proxy import forward_connections
 from lab.frr.topology import LeafSpineFabric
@@ -48,6 +48,9 @@ def parse_arguments() -> argparse.Namespace:
     commands.add_parser("check-drains", help="check the example automation for drains and exit")
     up_parser = commands.add_parser("up", help="run until interrupted")
     up_parser.add_argument("--port", type=int, default=HTTP_PORT, help="of the API, on 127.0.0.1")
+    up_parser.add_argument(
+        "--no-cluster", action="store_true", help="start only the network, for your own cluster"
+    )
     commands.add_parser("links", help="list the ids of the links")
     for name, description in {
         "inject": "drop packets on a link, in both directions",
@@ -130,8 +133,13 @@ def run_inside(options: argparse.Namespace) -> None:
             DrainCheck(DrainDeployment(options.directory, captures_export=True)).run_steps()
         case "up":
             listener = socket.socket(fileno=int(os.environ[INSIDE_VARIABLE]))
-            Deployment(options.directory, captures_export=False)
-            report_progress(f"Ready at http://127.0.0.1:{options.port}. Ctrl-C removes the fabric.")
+            if options.no_cluster:
+                RunningFabric(options.directory).start_traffic()
+                report_progress("Ready for your cluster. Ctrl-C removes the fabric.")
+            else:
+                Deployment(options.directory, captures_export=False)
+                url = f"http://127.0.0.1:{options.port}"
+                report_progress(f"Ready at {url}. Ctrl-C removes the fabric.")
             asyncio.run(forward_connections(listener))
         case "inject":
             cables.inject_loss(links[options.link], options.loss_percent)

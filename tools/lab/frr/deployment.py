@@ -49,18 +49,52 @@ def fetch_json_lines(path: str) -> list[Any]:
     return [json.loads(line) for line in wait_until(path, 60, fetch_body)[0].splitlines()]
 
 
-class Deployment:
-    def __init__(self, directory: Path, captures_export: bool) -> None:
+class RunningFabric:
+    """The switches and hosts, without a cluster."""
+
+    def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.log_directory = directory / "logs"
         self.log_directory.mkdir()
         self.fabric = LeafSpineFabric()
         self._start_switches()
+
+    def _start_switches(self) -> None:
+        cables.build_network(self.fabric)
+        for device in self.fabric.switches + self.fabric.hosts:
+            daemons.start_lldpd(device, self.log_directory)
+        self.frr_daemons = {
+            switch.name: daemons.start_frr(switch, self.log_directory)
+            for switch in self.fabric.switches
+        }
+        switches = self.fabric.switches
+        wait_until(
+            "LLDP neighbors",
+            60,
+            lambda: all(
+                daemons.list_lldp_neighbors(switch) == sorted(p.peer.name for p in switch.ports)
+                for switch in switches
+            ),
+        )
+
+    def start_traffic(self) -> None:
+        for leaf in self.fabric.leaves:
+            daemons.start_exporter(leaf, self.log_directory)
+        Behavior().publish(RUNTIME_DIRECTORY)
+        for host in self.fabric.hosts:
+            command = f"-m lab.frr.traffic {host.address} {RUNTIME_DIRECTORY}"
+            Daemon([sys.executable, *command.split()], host, self.log_directory / "traffic.log")
+
+
+class Deployment(RunningFabric):
+    def __init__(self, directory: Path, captures_export: bool) -> None:
+        super().__init__(directory)
         self._import_inventory()
         self.start_cluster()
         self._connect_cluster()
         self.capture = self._start_capture() if captures_export else None
-        self._start_traffic()
+        self.start_traffic()
+        self._wait_for_baselines()
 
     def run_waveline(self, arguments: str) -> str:
         result = subprocess.run(
@@ -83,25 +117,8 @@ class Deployment:
                 return False
         return True
 
-    def _start_switches(self) -> None:
-        cables.build_network(self.fabric)
-        for device in self.fabric.switches + self.fabric.hosts:
-            daemons.start_lldpd(device, self.log_directory)
-        self.frr_daemons = {
-            switch.name: daemons.start_frr(switch, self.log_directory)
-            for switch in self.fabric.switches
-        }
-
     def _import_inventory(self) -> None:
         switches = self.fabric.switches
-        wait_until(
-            "LLDP neighbors",
-            60,
-            lambda: all(
-                daemons.list_lldp_neighbors(switch) == sorted(p.peer.name for p in switch.ports)
-                for switch in switches
-            ),
-        )
         hash_rules = "".join(
             f"  - match: {{name: {switch.name}}}\n"
             f"    set: {{role: {switch.role}, ecmp_hash: linux_policy3, "
@@ -159,13 +176,7 @@ switches:
         wait_until("tcpdump", 30, path.exists)
         return capture
 
-    def _start_traffic(self) -> None:
-        for leaf in self.fabric.leaves:
-            daemons.start_exporter(leaf, self.log_directory)
-        Behavior().publish(RUNTIME_DIRECTORY)
-        for host in self.fabric.hosts:
-            command = f"-m lab.frr.traffic {host.address} {RUNTIME_DIRECTORY}"
-            Daemon([sys.executable, *command.split()], host, self.log_directory / "traffic.log")
+    def _wait_for_baselines(self) -> None:
         wait_until(
             "the baselines", 120, lambda: str(fetch_json_lines("monitoring")[0]["status"]) == "ok"
         )
