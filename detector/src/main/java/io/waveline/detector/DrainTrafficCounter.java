@@ -63,7 +63,7 @@ final class DrainTrafficCounter {
     IntPredicate isFault = isNamed.or(maskedCauses::get);
     for (WindowEvidence evidence : candidates) {
       if (isFault.test(evidence.link)) {
-        evidence.crossings.stream()
+        evidence.getCrossingFlows().stream()
             .distinct()
             .map(flow -> flow.record)
             .forEach(

@@ -179,7 +179,7 @@ public final class BaselineFreezer {
     }
     // Slow hosts are causes in the first windows, and must not keep their neighbors from learning.
     boolean isCoreCause = !observation.getTopology().isHostLink(evidence.link);
-    for (WindowEvidence.SlowFlow flow : evidence.crossings) {
+    for (WindowEvidence.SlowFlow flow : evidence.getCrossingFlows()) {
       OutlierFlow record = flow.record;
       for (int index = 0;
           index < record.hops().length && record.getBand() != Severity.MILD;

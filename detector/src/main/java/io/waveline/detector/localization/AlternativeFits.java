@@ -2,6 +2,7 @@ package io.waveline.detector.localization;
 
 import io.waveline.detector.localization.LocationEvidence.Comparison;
 import io.waveline.detector.localization.WindowEvidence.Member;
+import io.waveline.detector.localization.WindowEvidence.SlowFlow;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
@@ -9,6 +10,8 @@ import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -61,6 +64,24 @@ final class AlternativeFits {
 
   private final int[] lastMembers;
 
+  /**
+   * By link, its fit given the other selected causes. A busy link is the alternative of hundreds of
+   * unselected candidates, and has the same fit for each until two causes are exchanged.
+   */
+  private final Int2ObjectMap<Fit> sharedFits = new Int2ObjectOpenHashMap<>();
+
+  private final Int2DoubleMap interRegionShares = new Int2DoubleOpenHashMap();
+
+  /** An alternative's gain, its rates by cell, and its highest possible rates by direction. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Fit(double gain, double[] rates, double[] maxRates) {
+    static Fit compute(WindowEvidence alternative) {
+      double gain = alternative.fitRates();
+      return new Fit(
+          gain, alternative.rates.clone(), OpaqueExposures.estimateMaxRates(alternative));
+    }
+  }
+
   AlternativeFits(Int2ObjectMap<WindowEvidence> evidenceByLink, Observation observation) {
     this.observation = observation;
     weightSums = new double[observation.getTopology().getLinkCount()];
@@ -93,10 +114,17 @@ final class AlternativeFits {
       double affectedCount = evidence.affectedCount;
       Int2DoubleMap shares = computeShares(evidence);
       addUnwatchedAlternatives(evidence, shares, gain);
-      for (WindowEvidence alternative : findAlternatives(evidence, shares)) {
+      List<WindowEvidence> alternatives = findAlternatives(evidence, shares);
+      Int2ObjectMap<Crossings> sharedFlows = findSharedFlows(evidence, alternatives);
+      for (WindowEvidence alternative : alternatives) {
         evidence.comparisons.add(
             compareAlternative(
-                evidence, gain, affectedCount, alternative, shares.get(alternative.link)));
+                evidence,
+                gain,
+                affectedCount,
+                alternative,
+                sharedFlows.get(alternative.link),
+                shares.get(alternative.link)));
       }
       compareAlternativePair(evidence, gain);
     }
@@ -111,7 +139,7 @@ final class AlternativeFits {
   private void compareAlternativePair(WindowEvidence evidence, double gain) {
     if (evidence.isOpaque()
         || observation.getTopology().isHostLink(evidence.link)
-        || computeInterRegionShare(evidence) < COVERING_SHARE) {
+        || getInterRegionShare(evidence) < COVERING_SHARE) {
       return;
     }
     List<WindowEvidence> pair =
@@ -119,7 +147,7 @@ final class AlternativeFits {
             .map(comparison -> evidenceByLink.get(comparison.link()))
             .filter(
                 alternative ->
-                    alternative != null && computeInterRegionShare(alternative) < COVERING_SHARE)
+                    alternative != null && getInterRegionShare(alternative) < COVERING_SHARE)
             .limit(2)
             .toList();
     if (pair.size() < 2) {
@@ -144,9 +172,7 @@ final class AlternativeFits {
     }
   }
 
-  /**
-   * Returns the gain that remains if each of {@code pair} impairments the direction of its index.
-   */
+  /** Returns the gain that remains if each of {@code pair} impairs the direction of its index. */
   private double fitBesidePair(WindowEvidence evidence, List<WindowEvidence> pair) {
     applyOneWayRates(evidence, pair, 1);
     double remainingGain = evidence.fitRates();
@@ -179,6 +205,7 @@ final class AlternativeFits {
       double gain,
       double affectedCount,
       WindowEvidence alternative,
+      Crossings sharedFlows,
       double share) {
     int link = evidence.link;
     if (observation.maskedLinks().get(link) && !observation.getTopology().isHostLink(link)) {
@@ -189,19 +216,23 @@ final class AlternativeFits {
     alternative.removeRates();
     boolean isJoint = gain >= MIN_JOINT_GAIN && (evidence.isOpaque() || alternative.isOpaque());
     double ownGain = alternative.isSelected() || isJoint ? evidence.fitRates() : gain;
-    double alternativeGain = alternative.fitRates();
+    // A joint fit needs the members' backgrounds, which a shared fit does not keep.
+    Fit fit =
+        evidence.isSelected() || isJoint
+            ? Fit.compute(alternative)
+            : sharedFits.computeIfAbsent(alternative.link, _ -> Fit.compute(alternative));
     double concentration = estimateConcentration(evidence, alternative);
     double advantage =
         (isJoint
                 ? JointFit.computeGain(alternative, observation)
                     - JointFit.computeGain(evidence, observation)
-                : alternativeGain - ownGain)
+                : fit.gain - ownGain)
             + share * affectedCount * FastLog.log(concentration);
     double[] alternativeRates =
-        Arrays.stream(alternative.rates).map(rate -> concentration * rate).toArray();
-    alternative.applyRates(alternativeRates, 1);
+        Arrays.stream(fit.rates).map(rate -> concentration * rate).toArray();
+    alternative.applyRates(sharedFlows, alternativeRates, 1);
     double remainingGain = evidence.fitRates();
-    alternative.applyRates(alternativeRates, -1);
+    alternative.applyRates(sharedFlows, alternativeRates, -1);
     alternative.restoreRates();
 
     // The alternative's fitted rate ignores its normal flows, which the difference of the gains
@@ -214,7 +245,8 @@ final class AlternativeFits {
         isUncertain
             ? Math.min(
                 gain,
-                OpaqueExposures.computeExclusiveGain(evidence, alternative, observation)
+                OpaqueExposures.computeExclusiveGain(
+                        evidence, alternative.link, fit.maxRates, observation)
                     - (evidence.isOpaque() ? OPAQUE_MARGIN_ERROR * gain : 0))
             : gain;
     double margin =
@@ -242,10 +274,14 @@ final class AlternativeFits {
    */
   private double estimateConcentration(WindowEvidence evidence, WindowEvidence alternative) {
     if (observation.getTopology().isMultihomedLink(evidence.link)
-        || computeInterRegionShare(evidence) < COVERING_SHARE) {
+        || getInterRegionShare(evidence) < COVERING_SHARE) {
       return 1;
     }
-    return 1 / Math.max(MIN_INTER_REGION_SHARE, computeInterRegionShare(alternative));
+    return 1 / Math.max(MIN_INTER_REGION_SHARE, getInterRegionShare(alternative));
+  }
+
+  private double getInterRegionShare(WindowEvidence evidence) {
+    return interRegionShares.computeIfAbsent(evidence.link, _ -> computeInterRegionShare(evidence));
   }
 
   /** Mild outliers are mostly healthy flows, and so a sample of the link's traffic. */
@@ -282,6 +318,7 @@ final class AlternativeFits {
         .ifPresent(
             alternative -> {
               exchangeCauses(evidence, alternative);
+              sharedFits.clear();
               if (!alternative.candidate.hasAlarm()) {
                 compareAlternatives(alternative);
               }
@@ -363,6 +400,33 @@ final class AlternativeFits {
         .filter(link -> !evidenceByLink.containsKey(link))
         .sorted()
         .forEach(link -> evidence.comparisons.add(new Comparison(link, (float) gain, 0)));
+  }
+
+  /**
+   * Returns, by the link of each alternative, the members of {@code evidence} that may cross it.
+   */
+  private static Int2ObjectMap<Crossings> findSharedFlows(
+      WindowEvidence evidence, List<WindowEvidence> alternatives) {
+    if (alternatives.isEmpty()) {
+      return Int2ObjectMaps.emptyMap();
+    }
+    Int2ObjectMap<Crossings> flowsByLink = new Int2ObjectOpenHashMap<>();
+    alternatives.forEach(alternative -> flowsByLink.put(alternative.link, new Crossings()));
+    SlowFlow previous = null;
+    for (Member member : evidence.members) {
+      // The members of one flow are adjacent.
+      if (member.flow != previous) {
+        int[] hops = member.flow.record.hops();
+        for (int index = 0; index < hops.length; index++) {
+          Crossings crossings = flowsByLink.get(hops[index] >> 2);
+          if (crossings != null) {
+            crossings.addCrossing(member.flow, index);
+          }
+        }
+      }
+      previous = member.flow;
+    }
+    return flowsByLink;
   }
 
   private List<WindowEvidence> findAlternatives(WindowEvidence evidence, Int2DoubleMap shares) {

@@ -199,7 +199,7 @@ public final class Explainer {
         // A masked flow counts only on the masked links, but any cause on its paths can explain it.
         boolean isCounted =
             !record.isMasked() || (record.isCertain(index) && observation.maskedLinks().get(link));
-        evidence.addCrossing(flow, index);
+        evidence.crossings.addCrossing(flow, index);
         if (isCounted && record.hash() < evidence.fractions[band] * OutlierFlow.HASH_RANGE) {
           evidence.members.add(new Member(flow, index));
         }

@@ -8,6 +8,9 @@ import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.LinkRows;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -24,14 +27,23 @@ final class OpaqueExposures {
   /**
    * Returns the evidence in nats for the candidate that holds even if every flow that may cross the
    * alternative does so. Links with the same possible flows have none against each other. {@code
-   * alternative} has been fitted in its place.
+   * alternativeRates} are from {@link #estimateMaxRates}.
    */
   static double computeExclusiveGain(
-      WindowEvidence evidence, WindowEvidence alternative, Observation observation) {
-    return !evidence.hasKnownDataPaths() && hasLostFlows(evidence.link, observation)
-        ? 0
-        : computeAvoidingGain(evidence, alternative.link, observation)
-            + computeCrossingGain(evidence, alternative, observation);
+      WindowEvidence evidence,
+      int alternativeLink,
+      double[] alternativeRates,
+      Observation observation) {
+    if (!evidence.hasKnownDataPaths() && hasLostFlows(evidence.link, observation)) {
+      return 0;
+    }
+    List<Member> crossing = new ArrayList<>();
+    List<Member> avoiding = new ArrayList<>();
+    for (Member member : evidence.members) {
+      (mayCross(member, alternativeLink) ? crossing : avoiding).add(member);
+    }
+    return computeAvoidingGain(evidence, avoiding, observation)
+        + computeCrossingGain(evidence, crossing, alternativeLink, alternativeRates, observation);
   }
 
   /** A direction that routes have left remains a possible hop of only the longest flows. */
@@ -52,31 +64,44 @@ final class OpaqueExposures {
    * the alternative can cause among them.
    */
   private static double computeCrossingGain(
-      WindowEvidence evidence, WindowEvidence alternative, Observation observation) {
-    int link = evidence.link;
-    double[] alternativeRates = estimateMaxRates(alternative);
+      WindowEvidence evidence,
+      List<Member> crossing,
+      int alternativeLink,
+      double[] alternativeRates,
+      Observation observation) {
+    double[] dispersions = new double[BAND_COUNT];
+    double[] bandRates = new double[BAND_COUNT];
+    Arrays.setAll(dispersions, band -> observation.model().getDispersion(evidence.link, band));
+    Arrays.setAll(bandRates, band -> observation.model().getBandRate(evidence.link, band));
+    double[] counts = new double[CHANNEL_COUNT];
+    double[] nullRateSums = new double[CHANNEL_COUNT];
+    double[] alternativeRateSums = new double[CHANNEL_COUNT];
+    for (Member member : crossing) {
+      if (member.responsibility > 0) {
+        int band = member.getCell() % BAND_COUNT;
+        double weight = member.responsibility * evidence.getScale(member) / dispersions[band];
+        counts[member.channel] += weight;
+        nullRateSums[member.channel] += weight * bandRates[band];
+        alternativeRateSums[member.channel] +=
+            weight * computeMaxRate(member, alternativeLink, alternativeRates);
+      }
+    }
+    double[] ownRates = new double[CHANNEL_COUNT];
+    for (Member member : evidence.members) {
+      ownRates[member.channel] +=
+          member.responsibility
+              * evidence.getScale(member)
+              / Math.max(1, evidence.getTestedCount(member.getCell()));
+    }
     double gain = 0;
     for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
-      double ownRate = 0;
-      double count = 0;
-      double nullRateSum = 0;
-      double alternativeRateSum = 0;
-      for (Member member : evidence.members) {
-        double slowCount =
-            member.channel == channel ? member.responsibility * evidence.getScale(member) : 0;
-        ownRate += slowCount / Math.max(1, evidence.getTestedCount(member.getCell()));
-        if (slowCount > 0 && mayCross(member, alternative.link)) {
-          int band = member.flow.record.getBand();
-          double weight = slowCount / observation.model().getDispersion(link, band);
-          count += weight;
-          nullRateSum += weight * observation.model().getBandRate(link, band);
-          alternativeRateSum += weight * computeMaxRate(member, alternative.link, alternativeRates);
-        }
-      }
-      double ownRateSum = count * Math.min(1, ownRate);
-      if (ownRateSum > alternativeRateSum) {
+      double ownRateSum = counts[channel] * Math.min(1, ownRates[channel]);
+      if (ownRateSum > alternativeRateSums[channel]) {
         gain +=
-            count * FastLog.log((ownRateSum + nullRateSum) / (alternativeRateSum + nullRateSum));
+            counts[channel]
+                * FastLog.log(
+                    (ownRateSum + nullRateSums[channel])
+                        / (alternativeRateSums[channel] + nullRateSums[channel]));
       }
     }
     return gain;
@@ -85,8 +110,9 @@ final class OpaqueExposures {
   /**
    * Returns, by direction, the highest share of its flows that {@code alternative} can affect. Only
    * the flows that are known to cross it bound that share, since a hash may keep all others off it.
+   * {@code alternative} has just been fitted.
    */
-  private static double[] estimateMaxRates(WindowEvidence alternative) {
+  static double[] estimateMaxRates(WindowEvidence alternative) {
     alternative.assignResponsibilities();
     double[] rates = {alternative.hasKnownPaths(0) ? 0 : 1, alternative.hasKnownPaths(1) ? 0 : 1};
     for (Member member : alternative.members) {
@@ -105,13 +131,13 @@ final class OpaqueExposures {
   }
 
   private static double computeAvoidingGain(
-      WindowEvidence evidence, int alternativeLink, Observation observation) {
+      WindowEvidence evidence, List<Member> avoiding, Observation observation) {
     int link = evidence.link;
     double[] counts = new double[CHANNEL_COUNT * BAND_COUNT];
     double[] unexplainedCounts = new double[counts.length];
     double[] squaredCounts = new double[counts.length];
-    for (Member member : evidence.members) {
-      if (member.weight > 0 && !mayCross(member, alternativeLink)) {
+    for (Member member : avoiding) {
+      if (member.weight > 0) {
         double count = member.weight * evidence.getScale(member);
         counts[member.getCell()] += count;
         squaredCounts[member.getCell()] += count * member.weight;

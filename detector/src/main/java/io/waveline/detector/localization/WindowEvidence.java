@@ -10,7 +10,6 @@ import io.waveline.detector.rounds.LinkRows;
 import io.waveline.detector.rounds.OutlierFlow;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,15 +45,7 @@ public final class WindowEvidence {
   public final int link;
   public final List<Member> members = new ArrayList<>();
 
-  /**
-   * The members' flows, and the outliers beyond the link's hash limit that were fetched for other
-   * links. Behind opaque hashes each flow is in this list for dozens of links, so an element has no
-   * object of its own.
-   */
-  public final List<SlowFlow> crossings = new ArrayList<>();
-
-  /** For each of {@link #crossings}: 4 * its narrowed weight + its channel. */
-  private final IntArrayList crossingWeights = new IntArrayList();
+  final Crossings crossings = new Crossings();
 
   /** By band: the share of the flow hashes that was fetched. */
   public final double[] fractions = new double[BAND_COUNT];
@@ -142,6 +133,17 @@ public final class WindowEvidence {
       return record.withWeights(weights).getCrossingProbability(link, channel);
     }
 
+    /** Adds the rates of a cause that the flow crosses with probability {@code weight}. */
+    void addRates(double weight, double[] cellRates, int channel, int sign) {
+      if (causeRates == null) {
+        causeRates = new double[BAND_COUNT];
+      }
+      double factor = sign * Math.min(CAUSE_RATE_FACTOR, UNCERTAIN_RATE_FACTOR * weight);
+      for (int band = 0; band < BAND_COUNT; band++) {
+        causeRates[band] += factor * cellRates[Cells.getCell(channel, band)];
+      }
+    }
+
     /** Returns the probability that the selected causes affected a flow on these paths. */
     public double getAffectedProbability() {
       return causeRates == null ? 0 : Math.clamp(sumBands(causeRates, 0, 0, BAND_COUNT - 1), 0, 1);
@@ -215,9 +217,12 @@ public final class WindowEvidence {
             + (scoredCount + 1) * baselines.getMeanExposure(directedLink, band) / usualScoredCount);
   }
 
-  void addCrossing(SlowFlow flow, int hopIndex) {
-    crossings.add(flow);
-    crossingWeights.add(flow.weights[hopIndex] << 2 | (flow.record.hops()[hopIndex] & 3));
+  /**
+   * Returns the members' flows, and the outliers beyond the link's hash limit that were fetched for
+   * other links.
+   */
+  public List<SlowFlow> getCrossingFlows() {
+    return crossings.flows;
   }
 
   public double getScale(Member member) {
@@ -453,20 +458,18 @@ public final class WindowEvidence {
 
   /** Adds {@code sign} times {@code cellRates}, with their tolerance, to the link's flows. */
   void applyRates(double @Nullable [] cellRates, int sign) {
-    if (cellRates == null) {
-      return;
+    if (cellRates != null) {
+      applyRates(crossings, cellRates, sign);
     }
-    for (int index = 0; index < crossings.size(); index++) {
-      int packed = crossingWeights.getInt(index);
-      double weight = (double) (packed >> 2) / LinkRows.FULL_WEIGHT;
-      addRatesToFlow(crossings.get(index), weight, cellRates, packed & 3, sign);
-    }
+  }
+
+  /** The same, but of the flows that cross the link only for those in {@code subset}. */
+  void applyRates(Crossings subset, double[] cellRates, int sign) {
+    subset.applyRates(cellRates, sign);
     addRatesToSiblingFlows(cellRates, sign);
     // Switches see the replies in a tunnel as data.
-    tunnels.forEachFlow(
-        2 * link, (flow, weight) -> addRatesToFlow(flow, weight, cellRates, 0, sign));
-    tunnels.forEachFlow(
-        2 * link + 1, (flow, weight) -> addRatesToFlow(flow, weight, cellRates, 1, sign));
+    tunnels.forEachFlow(2 * link, (flow, weight) -> flow.addRates(weight, cellRates, 0, sign));
+    tunnels.forEachFlow(2 * link + 1, (flow, weight) -> flow.addRates(weight, cellRates, 1, sign));
   }
 
   /** A host link has no ACK channels, so the flows whose ACKs may cross it get its data rates. */
@@ -486,8 +489,7 @@ public final class WindowEvidence {
               cables.estimateShare(cables.findMember(link), direction),
               computeUsualShare(direction));
       for (SlowFlow flow : tunnels.listHostFlows(2 * link + direction)) {
-        addRatesToFlow(
-            flow,
+        flow.addRates(
             share * (1 - flow.getCrossingProbability(link, 1 - direction)),
             cellRates,
             channel,
@@ -510,17 +512,6 @@ public final class WindowEvidence {
       total += observation.baselines().getMeanExposure(2 * cable + direction, Severity.MILD);
     }
     return observation.baselines().getMeanExposure(2 * link + direction, Severity.MILD) / total;
-  }
-
-  private static void addRatesToFlow(
-      SlowFlow flow, double weight, double[] cellRates, int channel, int sign) {
-    if (flow.causeRates == null) {
-      flow.causeRates = new double[BAND_COUNT];
-    }
-    double factor = sign * Math.min(CAUSE_RATE_FACTOR, UNCERTAIN_RATE_FACTOR * weight);
-    for (int band = 0; band < BAND_COUNT; band++) {
-      flow.causeRates[band] += factor * cellRates[Cells.getCell(channel, band)];
-    }
   }
 
   /** Returns whether a notable share of the link's counted flows may have taken another link. */

@@ -1,0 +1,32 @@
+package io.waveline.detector.localization;
+
+import io.waveline.detector.localization.WindowEvidence.SlowFlow;
+import io.waveline.detector.rounds.LinkRows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The outliers that may cross one link. Behind opaque hashes each flow is listed for dozens of
+ * links, so an element has no object of its own.
+ */
+final class Crossings {
+  final List<SlowFlow> flows = new ArrayList<>();
+
+  /** For each of {@link #flows}: 4 * its narrowed weight + its channel. */
+  private final IntArrayList packedWeights = new IntArrayList();
+
+  void addCrossing(SlowFlow flow, int hopIndex) {
+    flows.add(flow);
+    packedWeights.add(flow.weights[hopIndex] << 2 | (flow.record.hops()[hopIndex] & 3));
+  }
+
+  /** Adds {@code sign} times the link's {@code cellRates} to each flow. */
+  void applyRates(double[] cellRates, int sign) {
+    for (int index = 0; index < flows.size(); index++) {
+      int packed = packedWeights.getInt(index);
+      double weight = (double) (packed >> 2) / LinkRows.FULL_WEIGHT;
+      flows.get(index).addRates(weight, cellRates, packed & 3, sign);
+    }
+  }
+}
