@@ -60,6 +60,15 @@ final class SampledCablesTest {
   }
 
   @Test
+  void silenceOfOneDirectionOfAMemberRaisesNoAlarm() {
+    fabric
+        .runWindows(HEALTHY_WINDOWS, HEALTHY)
+        .runWindows(12, flow -> flow.isExported = !flow.crossesLink("t3-s0-0 down"));
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.listAdvisories()).containsExactly("SUSPECTED_FAULT [t3-s0-0]");
+  }
+
+  @Test
   void silenceWithAttemptsRaisesAnAlarmAndRecovers() {
     fabric
         .runWindows(HEALTHY_WINDOWS, HEALTHY)

@@ -75,9 +75,11 @@ final class LossAssessor {
   private SampledLoss createLoss(CauseOverlap overlap) {
     List<Integer> alternatives = new ArrayList<>(overlap.listAlternativeLinks(cause));
     double margin = alternatives.isEmpty() ? Double.POSITIVE_INFINITY : 0;
+    // The cause's own ratio is from before later causes and the last background fit.
+    double logRatio = explainer.fitShare(cause, exposure).logRatio();
     for (int link : sharedWeights.keySet().intStream().sorted().toArray()) {
       if (link != cause.directedLink() && sharedWeights.get(link) >= MIN_SHARED_FLOWS * weight) {
-        double linkMargin = computeMargin(link);
+        double linkMargin = removeScale(logRatio - fitAlternative(link).logRatio());
         margin = Math.min(margin, linkMargin);
         if (linkMargin < MIN_MARGIN && !alternatives.contains(link)) {
           alternatives.add(link);
@@ -121,14 +123,12 @@ final class LossAssessor {
         .orElse(Long.MIN_VALUE);
   }
 
-  private double computeMargin(int alternativeLink) {
+  private LossCause fitAlternative(int alternativeLink) {
     double alternativeExposure = explainer.getExposure(alternativeLink);
-    LossCause alternative =
-        explainer.fitShare(
-            new LossCause(
-                alternativeLink, cause.firstWindow(), cause.lastWindow(), cause.sackShare(), 0),
-            Math.clamp(exposure, alternativeExposure / EXPOSURE_TOLERANCE, alternativeExposure));
-    return removeScale(cause.logRatio() - alternative.logRatio());
+    return explainer.fitShare(
+        new LossCause(
+            alternativeLink, cause.firstWindow(), cause.lastWindow(), cause.sackShare(), 0),
+        Math.clamp(exposure, alternativeExposure / EXPOSURE_TOLERANCE, alternativeExposure));
   }
 
   private double sumEvidence(long fromMs) {

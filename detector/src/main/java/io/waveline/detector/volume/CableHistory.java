@@ -95,7 +95,7 @@ final class CableHistory {
         .or(
             () ->
                 IntStream.range(0, 2)
-                    .mapToObj(direction -> findSilence(direction, isBundleMember))
+                    .mapToObj(this::findSilence)
                     .flatMap(Optional::stream)
                     .max(
                         Comparator.comparing(FlowDeficit::isProven)
@@ -121,7 +121,7 @@ final class CableHistory {
     return gain > 0;
   }
 
-  private Optional<FlowDeficit> findSilence(int direction, boolean isBundleMember) {
+  private Optional<FlowDeficit> findSilence(int direction) {
     Function<CableWindow, FlowShare> selector =
         window -> window.getDirection(direction).computeShare();
     int windowCount = findBestSpan(selector, SILENT_FACTOR);
@@ -131,16 +131,6 @@ final class CableHistory {
         || share.computeEvidence(SILENT_FACTOR) < MIN_EVIDENCE) {
       return Optional.empty();
     }
-    // LACP takes a member out of service in both directions.
-    boolean isOneWay =
-        isBundleMember
-            && !isMoved
-            && windowCount >= RECENT_WINDOW_COUNT
-            && usualCounts[direction] >= MIN_PROVEN_FLOW_COUNT
-            && share.estimateFactor() < 2 * SILENT_FACTOR
-            && sumShares(windowCount, window -> window.getDirection(direction ^ 1).computeShare())
-                    .computeEvidence(SILENT_FACTOR)
-                < -MIN_ATTEMPT_EVIDENCE;
     return Optional.of(
         new FlowDeficit(
             FlowDeficit.Kind.SILENCE,
@@ -148,12 +138,13 @@ final class CableHistory {
             share.computeEvidence(SILENT_FACTOR),
             listSeconds(windowCount),
             share,
-            isOneWay || hasAttempts(direction, windowCount)));
+            hasAttempts(direction, windowCount)));
   }
 
   /**
    * A link that gets less traffic loses its attempts with its other flows, but a blackhole keeps
-   * them.
+   * them. Silence alone proves nothing, even in one direction of a bundle member: with correlated
+   * hashes, a distant route change can remove all flows of one member.
    */
   private boolean hasAttempts(int direction, int windowCount) {
     double attemptCount = 0;

@@ -6,14 +6,40 @@ import io.waveline.common.IpAddress;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.tracing.LinkBundle;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LossExplainerTest {
   private static final int LINK_COUNT = 20_000;
   private static final int FAULTY_LINK = 7;
+
+  /** Later causes and background fits leave the stored ratio of a cause too high. */
+  @Test
+  void linksWithTheSameFlowsAreAlternativesWhateverTheStoredRatio() {
+    List<LossyFlow> flows =
+        IntStream.range(0, 50)
+            .mapToObj(index -> new FlowKey(IpAddress.ofIpv4(index), IpAddress.ofIpv4(1), 1, 1, 6))
+            .map(key -> new LossyFlow(key, false, LossyFlow.FULL_SHARE, false, new int[0]))
+            .toList();
+    float[] scales = new float[flows.size()];
+    Arrays.fill(scales, 1);
+    List<LossWindow> windows = List.of(new LossWindow(0, 100_000, 50, flows, scales, new BitSet()));
+    LinkBundle path = new LinkBundle(new int[] {0, 2}, new float[] {0.5f, 0.5f});
+    LossExplainer explainer =
+        new LossExplainer(
+            windows, new TracedFlows(windows, _ -> Collections.nCopies(50, path)), _ -> 200);
+    LossCause fitted = explainer.causes.getFirst();
+    LossCause stale = new LossCause(0, 0, 0, fitted.sackShare(), fitted.logRatio() + 30);
+    assertThat(
+            LossAssessor.assessCause(explainer, stale, new CauseOverlap(explainer))
+                .alternativeLinks())
+        .containsExactly(2);
+  }
 
   /** Each flow crosses one link, which is its source port. */
   @Test
