@@ -34,7 +34,7 @@ public final class CounterConnector implements AutoCloseable {
   private final ClusterTopology clusterTopology;
   private final SystemRuntime runtime;
   private final CounterSender sender;
-  private final List<PrometheusSource> sources = new ArrayList<>();
+  private final List<CounterSource> sources = new ArrayList<>();
   private final List<CounterPoller> pollers = new ArrayList<>();
   private final OutcomeCounts counts = new OutcomeCounts();
   private final AtomicLong failureCount = new AtomicLong();
@@ -115,7 +115,7 @@ public final class CounterConnector implements AutoCloseable {
   @Override
   public void close() {
     sender.close();
-    sources.forEach(PrometheusSource::close);
+    sources.forEach(CounterSource::close);
     client.close();
     runtime.close();
   }

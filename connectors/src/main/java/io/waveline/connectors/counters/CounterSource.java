@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 
 /** A monitoring system that has the port counters of devices, which it calls targets. */
-interface CounterSource {
+interface CounterSource extends AutoCloseable {
   /** One port's values, as far as the source has them. The port has an ifindex, or else a name. */
   record PortSample(
       String target,
@@ -19,4 +19,7 @@ interface CounterSource {
 
   /** Returns the latest sample up to {@code timeMs} of each port of {@code targets}. */
   List<PortSample> readSamples(List<String> targets, long timeMs) throws IOException;
+
+  @Override
+  void close();
 }

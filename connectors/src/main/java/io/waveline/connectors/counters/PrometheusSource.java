@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads raw counters, with the times of their scrapes, through Prometheus' instant queries. */
-final class PrometheusSource implements CounterSource, AutoCloseable {
+final class PrometheusSource implements CounterSource {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   /** Distinguishes the series of scrape times, because the operator "or" ignores metric names. */
