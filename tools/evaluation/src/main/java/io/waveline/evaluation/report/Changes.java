@@ -43,6 +43,10 @@ public final class Changes {
       }
     }
     Map<String, Function<List<RunResult>, Object>> measures = new LinkedHashMap<>();
+    measures.put("inside the promise named", runs -> Report.formatRecall(getPromisedFaults(runs)));
+    measures.put(
+        "inside the promise with an alarm",
+        runs -> Table.formatShare(getPromisedFaults(runs), Fault::hasAlarm));
     measures.put("clear named", runs -> Report.formatRecall(getFaults(runs, FaultClass.CLEAR)));
     for (int percent : List.of(50, 95, 99)) {
       measures.put(
@@ -100,6 +104,10 @@ public final class Changes {
   private static List<Fault> getFaults(List<RunResult> runs, FaultClass faultClass) {
     return Report.selectClass(
         runs.stream().flatMap(run -> run.faults().stream()).toList(), faultClass);
+  }
+
+  private static List<Fault> getPromisedFaults(List<RunResult> runs) {
+    return runs.stream().flatMap(run -> run.faults().stream()).filter(Fault::isPromised).toList();
   }
 
   private static List<String> getFaultLinks(RunResult run) {
