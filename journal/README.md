@@ -23,6 +23,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Review of the checks that changed since d35e9d7](decisions/changed-checks.md)
 - [Simulating the whole cluster](decisions/cluster-simulation.md)
 - [The record loop, fourth round](decisions/column-unpacking.md)
+- [The cost of compilation in `analyze`](decisions/compilation-cost.md)
 - [Telling congestion from a fault](decisions/congestion-or-fault.md)
 - [Misses and false alarms on links between switches](decisions/core-links.md)
 - [What the fixes since d35e9d7 cost in analysis time](decisions/cost-of-fixes.md)
@@ -35,6 +36,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Three rounds, and what crosses the network](decisions/detector-rounds.md)
 - [Stages of the detector without a package cycle](decisions/detector-stages.md)
 - [Empty, old and corrupt disks](decisions/disk-fencing.md)
+- [Granting and verifying drains](decisions/drain-grants.md)
 - [In a tie between analyzers' clocks, the earlier one counts](decisions/earlier-clock-in-a-tie.md)
 - [Records per CPU-second, third round](decisions/efficiency.md)
 - [Erasure codes for checkpoints and segments](decisions/erasure-codes.md)
@@ -43,6 +45,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Evidence under unknown routes](decisions/evidence-under-unknown-routes.md)
 - [A command founds a cluster](decisions/explicit-founding.md)
 - [Learning each exporter's behaviour](decisions/exporter-models.md)
+- [A trial of the guide to adding a cause and a connector](decisions/extension-trial.md)
 - [Making the false-alarm rate measurable](decisions/fast-false-alarm-evaluation.md)
 - [Performance before analysis on arrival](decisions/first-release-figures.md)
 - [Learning the hashes of opaque switches](decisions/hash-learning.md)
@@ -57,7 +60,6 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [JVM options for nodes, relays and batch commands](decisions/jvm-options.md)
 - [Reading export from Kafka](decisions/kafka-connector.md)
 - [The lagged model, and work on arrival](decisions/lagged-model.md)
-- [Seven days of link states](decisions/seven-day-archive.md)
 - [Reported losses on the way to the cluster that are intended](decisions/limits-of-delivery.md)
 - [Reported limits of inputs, states and credentials](decisions/limits-of-inputs.md)
 - [`routes derive --live` begins with snapshots](decisions/live-derivation.md)
@@ -82,6 +84,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [What we took from published localizers](decisions/published-methods.md)
 - [A queue or a fault on a host link](decisions/queue-or-fault.md)
 - [A lab of real TCP](decisions/real-tcp-lab.md)
+- [The record loop, fifth round](decisions/record-loop-limits.md)
 - [The record loop and the trace sample](decisions/record-loop.md)
 - [The relay](decisions/relay.md)
 - [A restore supersedes the events that it lost](decisions/restore-event.md)
@@ -92,6 +95,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [When windows stop waiting for a route feed](decisions/route-feed-timeout.md)
 - [The inventory divides the switches between route writers](decisions/route-writer-scope.md)
 - [Routing history and compiled tables](decisions/routing-tables.md)
+- [Comparing cables under packet sampling](decisions/sampled-cables.md)
 - [Loss from sampled headers](decisions/sampled-headers.md)
 - [A second independent generator](decisions/second-generator.md)
 - [Storing three copies cheaply](decisions/segment-copies.md)
@@ -99,6 +103,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [The sender](decisions/sender.md)
 - [The cost of the sending side](decisions/sending-side.md)
 - [Runs on separate machines](decisions/separate-machines.md)
+- [Seven days of link states](decisions/seven-day-archive.md)
 - [sFlow leases](decisions/sflow-leases.md)
 - [Naming faults from sFlow samples](decisions/sflow-samples.md)
 - [Placing shards](decisions/shard-placement.md)
@@ -166,6 +171,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [The fixes of W45, W46 and W50 left lasting wrong statuses](bugs/coverage-after-idle-and-moved-streams.md)
 - [Coverage that was too high, or wrong in every second window](bugs/coverage-errs-low.md)
 - [A cut between two followers blocked a new disk and every removal](bugs/cut-link-blocks-recovery.md)
+- [Records that were sent over UDP and not published](bugs/datagrams-dropped-in-a-pause.md)
 - [A switch's impossible records were lost after a restart, or validated a stale template everywhere](bugs/defects-of-one-switch.md)
 - [A delayed duplicate reverted a template](bugs/delayed-template-duplicate.md)
 - [A paused derived route feed overtook its events](bugs/derive-pause.md)
@@ -204,6 +210,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A former member ended a cluster that an earlier release had restored](bugs/former-member-after-upgrade.md)
 - [N1: cut-through switches spread one link's errors over the fabric](bugs/forwarded-errors.md)
 - [A new disk was ready without its fragments](bugs/fragments-before-the-topology.md)
+- [Healthy hosts behind a faulty link got advisories](bugs/frozen-offsets-behind-a-fault.md)
 - [The full tables of a restarted feed superseded a delayed link event](bugs/full-tables-outdate-event.md)
 - [Steady input held a link event with a wrong time](bugs/future-event-held-by-input.md)
 - [future-link-event: one link event in the future ended `routes derive --live` at each start](bugs/future-link-event.md)
@@ -250,6 +257,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A restarted relay decoded no NetFlow v9 whose source port had changed](bugs/netflow9-port-after-restart.md)
 - [A new command kept the old peer version](bugs/new-command-with-old-peer-version.md)
 - [A new disk waited for five minutes after a window had committed](bugs/new-disk-waits-after-the-commit.md)
+- [Coverage of new racks that flush, and of switches after a transfer](bugs/new-flushes-and-ended-transfers.md)
 - [A pair with a new member stayed unready after one lost disk](bugs/new-learner-blocks-pair.md)
 - [No analyzer started with a `noexec` temporary directory](bugs/noexec-temporary-directory.md)
 - [A nonstandard counter over several ports or domains looked like loss](bugs/nonstandard-counter-over-ports.md)
