@@ -259,3 +259,37 @@ interface LinkStatus {
 type Content = Node | string | Content[];
 type PageRenderer = (parameters: URLSearchParams, cluster: ClusterStatus) => Promise<Content>;
 type Tone = "good" | "warning" | "bad" | "muted" | "";
+interface DrainOutcome {
+  result: "recovered" | "improved" | "not_helped" | "inconclusive";
+  undo_advised: boolean;
+  summary: string;
+}
+interface Drain {
+  id: string;
+  link: string;
+  location?: Link;
+  reason: string;
+  state:
+    | "pending"
+    | "granted"
+    | "drained"
+    | "returned"
+    | "verified"
+    | "still_faulty"
+    | "unverified"
+    | "refused"
+    | "expired"
+    | "released";
+  detail: string;
+  outcome?: DrainOutcome;
+  requested_ms: number;
+  granted_ms?: number;
+  expires_ms?: number;
+  updated_ms: number;
+}
+interface DrainBudget {
+  grants_per_hour: number;
+  regions: Record<string, number>;
+  recent_grants: Record<string, number>;
+  suspended_until_ms?: number;
+}

@@ -52,6 +52,16 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: [{labels: '{alertname="WavelineAdvisoriesOpen"}', value: 1}]
+  # After 5 minutes, a drain turns out not to have helped.
+  - interval: 1m
+    input_series:
+      - {series: 'waveline_drained_links{job="waveline",result="recovered"}', values: 1x15}
+      - {series: 'waveline_drained_links{job="waveline",result="not_helped"}', values: 0x5 1x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="WavelineDrainDidNotHelp"}', value: 1}]
   # Three relays are healthy for 5 minutes. Then a stops, b receives nothing, and r has a wrong clock.
   - interval: 15s
     input_series:

@@ -74,6 +74,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Receiver {{ $labels.receiver }} has not confirmed alarm or advisory events.
+      - alert: WavelineDrainDidNotHelp
+        expr: max by (job) (waveline_drained_links{result="not_helped"} unless on (job, instance) waveline_ready == 0) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} links are drained although their drains did not help."
       - alert: WavelineAdvisoriesOpen
         expr: max by (job) (waveline_open_advisories unless on (job, instance) waveline_ready == 0) > 0
         for: 30m

@@ -5,7 +5,6 @@ import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
 import io.waveline.server.http.DrainEndpoints;
 import io.waveline.server.http.DrainEndpoints.BudgetBody;
-import io.waveline.window.drain.Drain;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -89,14 +88,7 @@ final class DrainCommand {
       throws IOException {
     try (ClusterClient client = cluster.openClient(Permission.READ)) {
       printDrains(
-          client.getJsonLines(DrainEndpoints.PATH, JsonNode.class).stream()
-              .filter(
-                  drain ->
-                      includesEnded
-                          || Json.MAPPER
-                              .treeToValue(drain.path("state"), Drain.State.class)
-                              .isOpen())
-              .toList(),
+          client.getJsonLines(DrainEndpoints.PATH + "?open=" + !includesEnded, JsonNode.class),
           output);
     }
   }

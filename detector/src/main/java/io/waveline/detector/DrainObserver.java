@@ -114,7 +114,9 @@ final class DrainObserver {
     return findPublishedObjection(topology.getLinkId(link))
         .filter(_ -> advice.isSafe())
         .map(reason -> new Safety(false, reason))
-        .orElse(new Safety(advice.isSafe(), advice.reason()));
+        .orElse(
+            new Safety(
+                advice.isSafe(), advice.reason(), annotator.getLoads().isKnown().test(link)));
   }
 
   private boolean isUnavailable(int link) {

@@ -15,6 +15,7 @@ import java.util.function.IntToDoubleFunction;
 final class ReservedLinks {
   private final RoutingView routing;
   private final DrainSafety.Loads loads;
+  private final IntPredicate isImpaired;
   private final IntPredicate isUnavailable;
   private final BitSet links = new BitSet();
 
@@ -27,6 +28,7 @@ final class ReservedLinks {
   ReservedLinks(RoutingView routing, DrainSafety.Loads loads, IntPredicate isImpaired) {
     this.routing = routing;
     this.loads = loads;
+    this.isImpaired = isImpaired;
     isUnavailable = link -> links.get(link) || isImpaired.test(link);
   }
 
@@ -56,7 +58,12 @@ final class ReservedLinks {
                     links::get));
     if (!advice.isSafe()) {
       return new DrainSafety.Advice(
-          false, advice.reason() + (links.isEmpty() ? "" : " The open drains are counted."));
+          false,
+          advice.reason()
+              + (links.isEmpty()
+                      || !new DrainSafety(routing, link, isImpaired).assessLoad(loads).isSafe()
+                  ? ""
+                  : " The open drains are counted."));
     }
     return UpDownPaths.describeLostPath(routing, link, isUnavailable)
         .map(reason -> new DrainSafety.Advice(false, reason))

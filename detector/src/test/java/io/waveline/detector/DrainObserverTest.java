@@ -205,10 +205,13 @@ final class DrainObserverTest {
       DrainObservation observation = observations.get(index);
       if (drain.getState() != State.PENDING) {
         drain.advanceWindow(observation, 0);
-      } else if (!observation.safety().isSafe()) {
-        drain.changeState(State.REFUSED, observation.safety().reason());
-      } else if (!drain.measureWindow(observation)) {
-        drain.grantDrain(observation.safety().reason(), 0);
+      } else {
+        State decision = drain.assessWindow(observation);
+        if (decision == State.REFUSED) {
+          drain.changeState(decision, observation.safety().reason());
+        } else if (decision == State.GRANTED) {
+          drain.grantDrain(observation.safety().reason(), 0);
+        }
       }
     }
   }

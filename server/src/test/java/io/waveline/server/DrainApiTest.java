@@ -73,6 +73,7 @@ class DrainApiTest {
     JsonNode released = parseBody(cluster.send("DELETE", PATH + "/T-1", ""));
     assertThat(released.path("state").asString()).isEqualTo("released");
     assertThat(parseBody(cluster.send("DELETE", PATH + "/T-1", ""))).isEqualTo(released);
+    assertThat(cluster.get(PATH + "?open=true").body()).isEmpty();
     assertThat(cluster.get(PATH + "?after=" + released.path("offset")).body()).isEmpty();
     assertRefusal(
         sendJson("POST", PATH, "{'id':'T-1','link':'core1','reason':'r'}"), 409, "is released");

@@ -70,7 +70,11 @@ public final class TestBrowser extends ChromeDriver implements AutoCloseable {
 
   /** Waits for the first of {@code expected}, and then requires all. */
   public void waitForText(String... expected) throws Exception {
-    waitUntil(() -> getText().contains(expected[0]));
+    try {
+      waitUntil(() -> getText().contains(expected[0]));
+    } catch (AssertionError timeout) {
+      throw new AssertionError("no '" + expected[0] + "' in the page:\n" + getText(), timeout);
+    }
     assertThat(getText()).contains(expected).doesNotContain("undefined", "NaN");
   }
 

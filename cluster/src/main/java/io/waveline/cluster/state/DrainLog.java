@@ -178,10 +178,13 @@ public final class DrainLog implements SnapshotPart {
         if (drain.advanceWindow(observation, Math.min(endMs, publishedMs))) {
           drain.markChanged(++lastOffset, publishedMs);
         }
-      } else if (safety != null && !safety.isSafe()) {
-        endDrain(drain, State.REFUSED, safety.reason(), publishedMs);
-      } else if (safety != null && !drain.measureWindow(observation) && uncountedIds.isEmpty()) {
-        grantWithinBudget(drain, safety.reason(), endMs, publishedMs);
+      } else if (safety != null) {
+        State decision = drain.assessWindow(observation);
+        if (decision == State.REFUSED) {
+          endDrain(drain, State.REFUSED, safety.reason(), publishedMs);
+        } else if (decision == State.GRANTED && uncountedIds.isEmpty()) {
+          grantWithinBudget(drain, safety.reason(), endMs, publishedMs);
+        }
       }
     }
   }

@@ -94,6 +94,21 @@ class DrainLogTest {
     assertThat(getDrain("a").state()).isEqualTo(State.REFUSED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, GRANTED", "4, REFUSED"})
+  void waitsForAWindowInWhichTheLoadIsKnown(int unknownWindowCount, State expected) {
+    requestDrain("a", "west");
+    for (int window = 0; window < unknownWindowCount; window++) {
+      commitWindow(
+          List.of(
+              createObservation("a", Service.IN_SERVICE, new Safety(false, "Unknown.", false))));
+    }
+
+    runWindows(1, Service.IN_SERVICE);
+
+    assertThat(getDrain("a").state()).isEqualTo(expected);
+  }
+
   /** The localizer read its queries while drain {@code granted} was still pending. */
   @ParameterizedTest
   @CsvSource({"a, b, true, GRANTED", "a, b, false, PENDING", "b, a, true, PENDING"})

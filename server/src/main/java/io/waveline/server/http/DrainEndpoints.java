@@ -92,10 +92,12 @@ public final class DrainEndpoints {
     long offset = Requests.getLong(context, "after", 0, 0, Long.MAX_VALUE);
     Topology topology = LinkEndpoints.loadCurrentTopology(node);
     String link = context.queryParam("link");
+    boolean isOpenOnly = Requests.getBoolean(context, "open");
     Responses.sendLines(
         context,
         node.query(analyzer -> analyzer.getState().getDrains().listDrains(offset)).stream()
             .filter(drain -> link == null || link.equals(drain.link()))
+            .filter(drain -> !isOpenOnly || drain.state().isOpen())
             .map(drain -> DrainView.of(drain, topology))
             .toList());
   }

@@ -16,9 +16,10 @@ export class ApiError extends Error {
 /**
  * @param {string} path after /api/v1/, already encoded
  * @param {RequestInit} [options]
+ * @param {number} [timeoutMs]
  * @returns {Promise<string>}
  */
-export async function sendRequest(path, options = {}) {
+export async function sendRequest(path, options = {}, timeoutMs = TIMEOUT_MS) {
   /** @type {(failure: unknown) => never} */
   const throwUnreachable = (failure) => {
     throw new ApiError(NO_RESPONSE, String(failure));
@@ -26,7 +27,7 @@ export async function sendRequest(path, options = {}) {
   // The origin has no user and password, which fetch refuses in a URL.
   const response = await fetch(`${location.origin}/api/v1/${path}`, {
     ...options,
-    signal: AbortSignal.timeout(TIMEOUT_MS),
+    signal: AbortSignal.timeout(timeoutMs),
   }).catch(throwUnreachable);
   if (!response.ok) {
     const body = await response.json().catch(() => ({}));

@@ -1,4 +1,5 @@
-import { ApiError, describeFailure, getJson, getJsonLines, sendRequest } from "./api.js";
+import { ApiError, getJson, getJsonLines } from "./api.js";
+import { loadLinkDrainSection } from "./drains.js";
 import {
   createDeviceAnchor,
   createElement,
@@ -7,7 +8,6 @@ import {
   createNote,
   createSection,
   getPageUrl,
-  requestRefresh,
 } from "./elements.js";
 import {
   ADVISORY_CAUSES,
@@ -21,6 +21,7 @@ import {
 } from "./events.js";
 import { createExplanationDetails, summarizeExplanation } from "./explanation.js";
 import { formatCount, formatEvidence, formatTime } from "./format.js";
+import { createWriteForm } from "./forms.js";
 import { createBadge, formatPort } from "./links.js";
 import { createPagedTable } from "./tables.js";
 import { addSelectedTime, getSelectedMs } from "./time.js";
@@ -30,7 +31,7 @@ export async function renderLink(parameters) {
   const id = parameters.get("id") ?? "";
   const path = `links/${encodeURIComponent(id)}`;
 
-  const status = await loadStatus(path);
+  const [status, drainSection] = await Promise.all([loadStatus(path), loadLinkDrainSection(id)]);
   /** @type {AlarmEvent[]} */
   const events = await getJsonLines(`${path}/alarms`).catch((failure) => {
     // A link of a past topology may have been removed without ever having an alarm.
@@ -75,6 +76,7 @@ export async function renderLink(parameters) {
           ]
         : [],
     ),
+    drainSection,
   ];
 }
 
@@ -221,49 +223,15 @@ function createSiblings(link) {
 }
 
 /** @type {(path: string, sequence: number) => HTMLElement} */
-function createSupersedeForm(path, sequence) {
-  const comment = createElement("input", {
-    name: "comment",
-    required: "",
-    maxlength: "2000",
-    placeholder: "Reason",
-    "aria-label": "Reason",
+const createSupersedeForm = (path, sequence) =>
+  createWriteForm({
+    key: `${path} ${sequence}`,
+    label: "Supersede the alarm",
+    method: "POST",
+    path: `${path}/supersede`,
+    reason: {
+      inputName: "comment",
+      maxLength: 2000,
+      createBody: (comment) => ({ comment, sequence }),
+    },
   });
-  const token = createElement("input", {
-    type: "password",
-    name: "token",
-    autocomplete: "off",
-    pattern: " *[!-~]* *",
-    placeholder: "Write token, unless signed in with it",
-    "aria-label": "Write token",
-  });
-  const outcome = createElement("span", { class: "bad", role: "status" });
-  const form = createElement(
-    "form",
-    { "data-key": `${path} ${sequence}` },
-    comment,
-    location.protocol === "https:" ? token : [],
-    createElement("button", { type: "submit" }, "Supersede the alarm"),
-    outcome,
-  );
-  form.addEventListener("submit", async (event) => {
-    event.preventDefault();
-    if (comment.value.trim() === "") {
-      outcome.textContent = "Enter a reason.";
-      return;
-    }
-    try {
-      await sendRequest(`${path}/supersede`, {
-        method: "POST",
-        headers: token.value === "" ? {} : { Authorization: `Bearer ${token.value.trim()}` },
-        // Without this, a wrong token opens the browser's sign-in dialog.
-        credentials: token.value === "" ? "same-origin" : "omit",
-        body: JSON.stringify({ comment: comment.value, sequence }),
-      });
-      requestRefresh();
-    } catch (failure) {
-      outcome.textContent = describeFailure(failure);
-    }
-  });
-  return form;
-}

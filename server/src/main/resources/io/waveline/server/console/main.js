@@ -1,6 +1,7 @@
 import { renderAdvisory } from "./advisory-page.js";
 import { describeFailure, getJson } from "./api.js";
 import { patchChildren } from "./dom-patch.js";
+import { renderDrains } from "./drains.js";
 import { createElement, getPageUrl, REFRESH_EVENT } from "./elements.js";
 import { renderPod } from "./fabric-map.js";
 import { renderDevice, renderSearch } from "./fabric-pages.js";
@@ -31,6 +32,7 @@ const PAGES = new Map([
   ["/group", renderGroup],
   ["/pod", renderPod],
   ["/search", renderSearch],
+  ["/drains", renderDrains],
   ["/health", renderHealth],
 ]);
 

@@ -1,5 +1,6 @@
 import { getJson, getJsonLines } from "./api.js";
 import { createChart } from "./chart.js";
+import { loadOpenDrainSection } from "./drains.js";
 import {
   createElement,
   createFigures,
@@ -51,12 +52,13 @@ const EMPTY_OVERVIEW = {
 export async function renderOverview(_parameters, cluster) {
   const selectedMs = getSelectedMs() ?? null;
   const lastMs = selectedMs ?? cluster.last_window?.start_ms ?? 0;
-  /** @type {[WindowLine[], Overview]} */
-  const [loaded, overview] = await Promise.all([
+  /** @type {[WindowLine[], Overview, Content]} */
+  const [loaded, overview, drainSection] = await Promise.all([
     getJsonLines(
       `windows?limit=${TIMELINE_WINDOW_COUNT}&from_ms=${lastMs - TIMELINE_WINDOW_COUNT * WINDOW_MS + 1}`,
     ),
     cluster.has_topology ? getJson(addSelectedTime("overview")) : EMPTY_OVERVIEW,
+    cluster.has_topology ? loadOpenDrainSection() : [],
   ]);
   /** @type {[AlarmEvent[], AlarmEvent[], AdvisoryEvent[]]} */
   const [openAlarms, events, advisoryEvents] = await Promise.all([
@@ -88,6 +90,7 @@ export async function renderOverview(_parameters, cluster) {
     createSection("Fabric", createFabricMap(overview.pods)),
     createGroupSection(overview),
     createSection(`Open alarms${timeSuffix}`, createOpenAlarmTable(openAlarms)),
+    drainSection,
     cluster.muted_links.length === 0 || selectedMs !== null
       ? []
       : createSection(

@@ -232,6 +232,75 @@ paths:
           description: The period with its new end.
           content: {application/json: {schema: {$ref: "#/components/schemas/Maintenance"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/drains:
+    get:
+      summary: The present state of up to 5,000 recent drains.
+      parameters:
+        - {name: after, in: query, description: Only drains that have changed since this offset., schema: {type: integer, default: 0}}
+        - {name: link, in: query, description: Only the drains that were requested for this link id., schema: {type: string}}
+        - {name: open, in: query, description: "Only pending, granted, drained and returned ones.", schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: The drains in order of offset.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Drain"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Asks for a grant to drain a link, and waits up to 25 s for the decision. After a 503, repeat it with the same id.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [link, reason]
+              additionalProperties: false
+              properties:
+                id: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$", description: With it the request is safe to repeat. A refused id stays refused.}
+                link: {type: string}
+                reason: {type: string, minLength: 1, maxLength: 1000}
+      responses:
+        "200":
+          description: The link may be drained until expires_ms, or has been drained.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Drain"}}}
+        "409":
+          description: The link must not be drained. If the request was recorded, the body also has the fields of its Drain.
+          content: {application/json: {schema: {type: object, required: [error], properties: {error: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/drains/{id}:
+    get:
+      summary: One drain.
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: Its present state.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Drain"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Releases an open drain, so that later requests no longer count it. The request is safe to repeat.
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: The ended drain.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Drain"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/drain-budget:
+    get:
+      summary: The most grants in any hour for each region, and those that are used.
+      responses:
+        "200":
+          description: The budget.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DrainBudget"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Replaces the budget. An outdated revision gets 409, unless the request is a repeat.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DrainBudget"}}}
+      responses:
+        "200":
+          description: The new budget.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DrainBudget"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/devices:
     get:
       summary: Finds devices by name or address.
@@ -663,6 +732,40 @@ components:
         start_ms: {type: integer, description: 0 if it was started before the cluster's first window.}
         end_ms: {type: integer}
         state: {enum: [scheduled, active, ended]}
+    Drain:
+      type: object
+      required: [id, link, regions, reason, offset, state, detail, requested_ms, updated_ms]
+      properties:
+        id: {type: string}
+        link: {type: string, description: The link's id at the time of the request.}
+        location: {$ref: "#/components/schemas/Link", description: The cable in the present inventory.}
+        regions: {type: array, items: {type: string}, description: The regions whose budgets it counts toward.}
+        reason: {type: string}
+        offset: {type: integer, description: Increases over all drains with each change of state or outcome.}
+        state: {enum: [pending, granted, drained, returned, verified, still_faulty, unverified, refused, expired, released]}
+        detail: {type: string, description: Why it is in this state.}
+        outcome:
+          type: object
+          description: What the drain did to the link's traffic.
+          properties:
+            result: {enum: [recovered, improved, not_helped, inconclusive]}
+            undo_advised: {type: boolean}
+            summary: {type: string}
+            before: {$ref: "#/components/schemas/Evidence", description: The link's records before the drain.}
+            after: {$ref: "#/components/schemas/Evidence", description: The records of the links that took its traffic.}
+        requested_ms: {type: integer}
+        granted_ms: {type: integer}
+        expires_ms: {type: integer, description: "The link must be drained before this time, or not at all."}
+        updated_ms: {type: integer}
+    DrainBudget:
+      type: object
+      required: [revision, grants_per_hour]
+      properties:
+        revision: {type: integer}
+        grants_per_hour: {type: integer, minimum: 0, maximum: 1000, description: The limit of each region without one of its own.}
+        regions: {type: object, additionalProperties: {type: integer, minimum: 0, maximum: 1000}}
+        recent_grants: {type: object, readOnly: true, additionalProperties: {type: integer}, description: The grants of the last hour by region.}
+        suspended_until_ms: {type: integer, readOnly: true, description: "After a restore, nothing is granted until this time or until the budget is set."}
     Monitoring:
       type: object
       properties:

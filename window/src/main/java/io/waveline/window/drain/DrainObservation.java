@@ -28,5 +28,10 @@ public record DrainObservation(
     NOT_IN_INVENTORY
   }
 
-  public record Safety(boolean isSafe, String reason) {}
+  /** {@code isLoadKnown} is false if the window lacks records or routes of the link. */
+  public record Safety(boolean isSafe, String reason, boolean isLoadKnown) {
+    public Safety(boolean isSafe, String reason) {
+      this(isSafe, reason, true);
+    }
+  }
 }

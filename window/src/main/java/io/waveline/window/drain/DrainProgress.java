@@ -25,7 +25,7 @@ public final class DrainProgress {
   /** The consecutive windows that show a drain or a return. Flows converge during them. */
   private static final int TRANSITION_WINDOW_COUNT = 3;
 
-  /** The most windows for which a grant waits in order to measure the link's slow flows. */
+  /** The most windows for which a decision waits to measure the link's load and slow flows. */
   private static final int MAX_PENDING_WINDOW_COUNT = 4;
 
   private final DrainRequest request;
@@ -43,6 +43,8 @@ public final class DrainProgress {
   private DrainTraffic after = DrainTraffic.ZERO;
 
   private int transitionWindowCount;
+  private int pendingWindowCount;
+  private int unknownLoadWindowCount;
 
   @JsonCreator
   public DrainProgress(@JsonProperty("request") DrainRequest request) {
@@ -80,13 +82,25 @@ public final class DrainProgress {
     grantedMs = timeMs;
   }
 
-  /** Adds a window of a pending drain, and returns whether its grant should wait for another. */
-  public boolean measureWindow(DrainObservation observation) {
+  /**
+   * Adds a window of a pending drain, and returns the state that it supports: pending, granted or
+   * refused. One lost datagram can make the load unknown, so that alone is no refusal at first.
+   */
+  public State assessWindow(DrainObservation observation) {
+    DrainObservation.Safety safety = Objects.requireNonNull(observation.safety());
+    boolean isLastWindow = ++pendingWindowCount >= MAX_PENDING_WINDOW_COUNT;
+    if (!safety.isSafe()) {
+      return safety.isLoadKnown() || ++unknownLoadWindowCount >= MAX_PENDING_WINDOW_COUNT
+          ? State.REFUSED
+          : State.PENDING;
+    }
     ignoredLinks = Objects.requireNonNullElse(ignoredLinks, observation.ignoredLinks());
     addEarlierTraffic(observation);
-    return observation.traffic().link().recordCount() > 0
-        && before.windowCount() < MAX_PENDING_WINDOW_COUNT
-        && !createVerifier().hasPreciseEstimate();
+    return isLastWindow
+            || observation.traffic().link().recordCount() == 0
+            || createVerifier().hasPreciseEstimate()
+        ? State.GRANTED
+        : State.PENDING;
   }
 
   /**

@@ -160,7 +160,8 @@ final class DrainVerifier {
    */
   private double boundRemainingShare(FlowCounts after, double errorCount) {
     double dilution = computeDilution();
-    double earlierRate = before.replacements().getSlowRate(band);
+    double scoredGain = computeScoredGain(after);
+    double earlierRate = scoredGain * before.replacements().getSlowRate(band);
     double afterError = computeError(after, band);
     double movedRate =
         Math.max(
@@ -170,11 +171,21 @@ final class DrainVerifier {
                 + errorCount
                     * StrictMath.hypot(
                         dilution * afterError,
-                        (dilution - 1) * before.replacements().getRateError(band)));
+                        (dilution - 1) * scoredGain * before.replacements().getRateError(band)));
     // A high bound divides by a low estimate of the excess, and a low bound by a high one.
     double excess =
         computeExcess(band) - Math.signum(errorCount) * before.link().getRateError(band);
     return (movedRate - before.link().getExpectedRate(band)) / excess;
+  }
+
+  /**
+   * Returns the factor by which the scored share of the replacements' records has grown. Before the
+   * drain, their flows whose other direction crossed the faulty link had no score.
+   */
+  private double computeScoredGain(FlowCounts after) {
+    double earlierRate = before.replacements().getExpectedRate(band);
+    double laterRate = Math.min(after.getExpectedRate(band), before.link().getExpectedRate(band));
+    return earlierRate > 0 ? Math.max(1, laterRate / earlierRate) : 1;
   }
 
   private boolean isHealthy(FlowCounts counts, double healthyRate, double maxExcess) {
