@@ -26,7 +26,7 @@ public final class Bundles {
   private final int[] bundleIndexes;
 
   /** One bit for each directed link stays in the cache, which {@link #bundleIndexes} does not. */
-  private final BitSet bundledLinks = new BitSet();
+  private final long[] bundledWords;
 
   private final int[] leaders;
 
@@ -41,10 +41,12 @@ public final class Bundles {
     }
     bundleIndexes = new int[members.isEmpty() ? 0 : topology.getDirectedLinkCount()];
     Arrays.fill(bundleIndexes, Topology.NONE);
+    // The last word is empty, and stands for all larger indexes.
+    bundledWords = new long[Math.ceilDiv(bundleIndexes.length, Long.SIZE) + 1];
     for (int bundle = 0; bundle < members.size(); bundle++) {
       for (int member : members.get(bundle)) {
         bundleIndexes[member] = bundle;
-        bundledLinks.set(member);
+        bundledWords[member / Long.SIZE] |= 1L << member;
       }
     }
     leaders = members.stream().mapToInt(links -> links[0]).toArray();
@@ -60,7 +62,17 @@ public final class Bundles {
 
   /** Returns the index of the bundle that contains {@code directedLink}, or NONE. */
   public int findBundle(int directedLink) {
-    return bundledLinks.get(directedLink) ? bundleIndexes[directedLink] : Topology.NONE;
+    return testBundled(directedLink) != 0 ? bundleIndexes[directedLink] : Topology.NONE;
+  }
+
+  /** Returns 1 if {@code hop} is a directed link of a bundle, and otherwise 0, without a branch. */
+  public int testBundled(int hop) {
+    return (int) (bundledWords[Math.min(hop >> 6, bundledWords.length - 1)] >>> hop) & 1;
+  }
+
+  /** Like {@link #findBundle}, for a link that has a bundle. */
+  public int getBundle(int directedLink) {
+    return bundleIndexes[directedLink];
   }
 
   /** Returns the directed links of the bundle with index {@code bundle}, in ascending order. */

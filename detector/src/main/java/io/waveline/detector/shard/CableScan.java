@@ -7,6 +7,8 @@ import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.ReportKeys;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
@@ -29,6 +31,10 @@ final class CableScan {
 
   /** By {@link ReportKeys#getCableKey}: what the fields could not hold. */
   private final CounterMap carries = new CounterMap();
+
+  // The chunk's additions to words. A loop of their own overlaps the cache misses.
+  private final IntArrayList pendingIndexes = new IntArrayList();
+  private final LongArrayList pendingIncrements = new LongArrayList();
 
   CableScan(
       Topology topology,
@@ -73,6 +79,11 @@ final class CableScan {
         addRecord(flow, traced.findIngressCable(row), 1, increment);
       }
     }
+    for (int position = 0; position < pendingIndexes.size(); position++) {
+      addIncrement(pendingIndexes.getInt(position), pendingIncrements.getLong(position));
+    }
+    pendingIndexes.clear();
+    pendingIncrements.clear();
   }
 
   /**
@@ -106,7 +117,11 @@ final class CableScan {
         || (masked.isMaskedFlow(flow) && !masked.isMaskedHop(hop))) {
       return;
     }
-    int index = hop * OBSERVER_COUNT + observer;
+    pendingIndexes.add(hop * OBSERVER_COUNT + observer);
+    pendingIncrements.add(increment);
+  }
+
+  private void addIncrement(int index, long increment) {
     words[index] += increment;
     if (unpackCount(CableStatistic.TESTED, words[index]) > FIELD_MASK / 2) {
       for (CableStatistic statistic : CableStatistic.values()) {

@@ -57,6 +57,10 @@ final class MeteringPoints {
   /** 1 for a flow from the exporter's hosts to another switch that is no repetition, or else 0. */
   private final int[] outboundCounts = new int[CAPACITY];
 
+  // By row. Loops of their own overlap the cache misses.
+  private final int[] sourceUplinks = new int[CAPACITY];
+  private final int[] destinationUplinks = new int[CAPACITY];
+
   MeteringPoints(
       Topology topology,
       Int2ObjectMap<ExporterCorrection> corrections,
@@ -156,10 +160,12 @@ final class MeteringPoints {
    * switch.
    */
   private void selectAmongSourceSwitches(int rowCount) {
+    findUplinks(traits.sourceHosts, rowCount, sourceUplinks);
+    findUplinks(traits.destinationHosts, rowCount, destinationUplinks);
     for (int row = 0; row < rowCount; row++) {
       int exporter = exporters[row];
       int host = traits.sourceHosts[row];
-      if (!traits.hasTrait(row, KNOWN_HOSTS) || !topology.isAttached(host, exporter)) {
+      if (!traits.hasTrait(row, KNOWN_HOSTS) || sourceUplinks[row] == Topology.NONE) {
         continue;
       }
       boolean isTransit =
@@ -168,8 +174,15 @@ final class MeteringPoints {
               && topology.getBundles().findReportedLeader(exporter, columns.ingressIfindex[row])
                   >= 2 * topology.getHostLinkCount();
       sourceSwitches[row] = isTransit ? findOtherSwitch(host, exporter) : exporter;
-      outboundCounts[row] =
-          isTransit || topology.isAttached(traits.destinationHosts[row], exporter) ? 0 : 1;
+      outboundCounts[row] = isTransit || destinationUplinks[row] != Topology.NONE ? 0 : 1;
+    }
+  }
+
+  /** Finds each host's link to the exporter, which is arbitrary for an unknown host. */
+  private void findUplinks(int[] hosts, int rowCount, int[] uplinks) {
+    for (int row = 0; row < rowCount; row++) {
+      uplinks[row] =
+          topology.findUplink(Math.max(hosts[row], topology.getSwitchCount()), exporters[row]);
     }
   }
 

@@ -56,6 +56,10 @@ final class TracedRecords {
 
   final int[] receiverHops;
 
+  // With cable choices, valid for a traced record.
+  private final int[] ingressCables = new int[CAPACITY];
+  private final int[] egressCables = new int[CAPACITY];
+
   private final int[] rowWeights = new int[CAPACITY];
 
   /** 1 for a traced record, and otherwise 0. */
@@ -294,13 +298,21 @@ final class TracedRecords {
 
   /** Returns the directed link by which the record entered its exporter, or NONE. */
   int findIngressCable(int row) {
+    return hasCables(row) ? ingressCables[row] : searchIngressCable(row);
+  }
+
+  private boolean hasCables(int row) {
+    return topology.hasCableChoices() && isTraced(row);
+  }
+
+  private int searchIngressCable(int row) {
     int cable = findCable(row, columns.ingressIfindex[row]);
     return cable == Topology.NONE ? Topology.NONE : cable ^ 1;
   }
 
   /** Returns the directed link by which the record left its exporter, or NONE. */
   int findEgressCable(int row) {
-    return findCable(row, columns.egressIfindex[row]);
+    return hasCables(row) ? egressCables[row] : findCable(row, columns.egressIfindex[row]);
   }
 
   private int findCable(int row, int ifindex) {
@@ -312,11 +324,13 @@ final class TracedRecords {
   private void reportCables(int flowCount) {
     for (int flow = 0; flow < flowCount; flow++) {
       int row = rows[flow];
+      ingressCables[row] = searchIngressCable(row);
+      egressCables[row] = findCable(row, columns.egressIfindex[row]);
       batch.reportCables(
           flow,
           points.isSourceSwitch(row) ? exporters[row] : Topology.NONE,
-          findIngressCable(row),
-          findEgressCable(row));
+          ingressCables[row],
+          egressCables[row]);
     }
   }
 

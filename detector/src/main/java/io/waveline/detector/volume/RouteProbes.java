@@ -5,14 +5,19 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.tracing.LinkBundle;
+import io.waveline.fabric.tracing.TraceStatus;
+import io.waveline.fabric.tracing.TracedPath;
 import io.waveline.fabric.tracing.Tracer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -52,9 +57,10 @@ final class RouteProbes {
             .toList();
   }
 
-  /** Returns the expected number of probes that cross the link at {@code timeMs}. */
-  double countCrossings(long timeMs) {
-    return countCrossings(new int[] {directedLink}, timeMs, PROBE_COUNT)[0];
+  /** Returns the expected number of probes that cross the link at each of {@code timesMs}. */
+  DoubleStream countCrossings(LongStream timesMs) {
+    return Arrays.stream(countCrossings(new int[] {directedLink}, timesMs.toArray(), PROBE_COUNT))
+        .mapToDouble(counts -> counts[0]);
   }
 
   /**
@@ -64,22 +70,38 @@ final class RouteProbes {
     double[] counts =
         countCrossings(
             IntStream.concat(IntStream.of(directedLink), IntStream.of(otherLinks)).toArray(),
-            timeMs,
-            PROBE_COUNT / 4);
+            new long[] {timeMs},
+            PROBE_COUNT / 4)[0];
     return counts[0] == 0 ? 0 : counts[0] / Arrays.stream(counts).reduce(0, Double::sum);
   }
 
-  private double[] countCrossings(int[] links, long timeMs, int probeCount) {
-    double[] counts = new double[links.length];
+  /** Returns the counts by time and link. A path that holds for all times is traced once. */
+  private double[][] countCrossings(int[] links, long[] timesMs, int probeCount) {
+    double[][] counts = new double[timesMs.length][links.length];
+    LongSummaryStatistics span = Arrays.stream(timesMs).summaryStatistics();
     for (FlowKey probe : probes.subList(0, probeCount)) {
-      for (LinkBundle hop : tracer.traceFlow(probe, timeMs, timeMs).hops()) {
-        for (int position = 0; position < links.length; position++) {
-          int index = Arrays.binarySearch(hop.directedLinks(), links[position]);
-          counts[position] += index < 0 ? 0 : hop.probabilities()[index];
-        }
+      TracedPath path = tracer.traceFlow(probe, span.getMin(), span.getMax());
+      boolean isConstant =
+          timesMs.length == 1
+              || path.status() == TraceStatus.EXACT
+              || path.status() == TraceStatus.OPAQUE;
+      for (int index = 0; index < timesMs.length; index++) {
+        addCrossings(
+            isConstant ? path : tracer.traceFlow(probe, timesMs[index], timesMs[index]),
+            links,
+            counts[index]);
       }
     }
     return counts;
+  }
+
+  private static void addCrossings(TracedPath path, int[] links, double[] counts) {
+    for (LinkBundle hop : path.hops()) {
+      for (int position = 0; position < links.length; position++) {
+        int index = Arrays.binarySearch(hop.directedLinks(), links[position]);
+        counts[position] += index < 0 ? 0 : hop.probabilities()[index];
+      }
+    }
   }
 
   /** Draws a host below {@code end}, or any host if that is the upper end of the link. */

@@ -109,8 +109,10 @@ record VolumeDrop(
     return withProbeCount(
         onsetMs - exportMs < routing.getFromMs()
             ? 0
-            : LongStream.of(routing.getFromMs(), onsetMs - 4 * exportMs, onsetMs - exportMs)
-                .mapToDouble(timeMs -> probes.countCrossings(Math.max(routing.getFromMs(), timeMs)))
+            : probes
+                .countCrossings(
+                    LongStream.of(routing.getFromMs(), onsetMs - 4 * exportMs, onsetMs - exportMs)
+                        .map(timeMs -> Math.max(routing.getFromMs(), timeMs)))
                 .max()
                 .orElseThrow());
   }
@@ -142,9 +144,10 @@ record VolumeDrop(
     long fromMs = Math.max(routing.getFromMs(), sinceMs);
     long spanMs = observation.context().getEndMs() - fromMs;
     int stepCount = Math.clamp(spanMs / Windows.LENGTH_MS, 1, MAX_PROBE_STEP_COUNT);
-    return LongStream.rangeClosed(0, stepCount)
-        .map(step -> fromMs + spanMs * step / stepCount)
-        .allMatch(timeMs -> probes.countCrossings(timeMs) > MIN_ROUTED_SHARE * usualProbeCount);
+    return probes
+        .countCrossings(
+            LongStream.rangeClosed(0, stepCount).map(step -> fromMs + spanMs * step / stepCount))
+        .allMatch(count -> count > MIN_ROUTED_SHARE * usualProbeCount);
   }
 
   /** A drop without a blackhole also ends when the baseline has learned it. */

@@ -20,6 +20,8 @@ import java.util.function.IntPredicate;
  * address of a host behind a VTEP is the VTEP's.
  */
 public final class DestinationClasses {
+  private static final long MANY_SWITCHES = -1;
+
   private final int firstHost;
   private final AddressIndex hostIndex;
   private final boolean isPerHost;
@@ -38,6 +40,9 @@ public final class DestinationClasses {
 
   private final IntArrayList switches = new IntArrayList();
   private final IndexGroups classesBySwitch;
+
+  /** By class: its first and its last switch, or {@link #MANY_SWITCHES} if it has more than two. */
+  private final long[] switchPairs;
 
   /** The classes from start up to end; isPartial if only some hosts of one of them match. */
   record Range(int start, int end, boolean isPartial) {}
@@ -72,6 +77,16 @@ public final class DestinationClasses {
     classesBySwitch = new IndexGroups(topology.getSwitchCount(), switches.toIntArray());
     Arrays.setAll(
         classesBySwitch.indexes, index -> switchClasses.getInt(classesBySwitch.indexes[index]));
+    switchPairs = new long[size()];
+    Arrays.setAll(switchPairs, this::packSwitchPair);
+  }
+
+  private long packSwitchPair(int destinationClass) {
+    int first = switchOffsets.getInt(destinationClass);
+    int last = switchOffsets.getInt(destinationClass + 1) - 1;
+    return last - first > 1
+        ? MANY_SWITCHES
+        : (long) switches.getInt(first) << 32 | switches.getInt(last);
   }
 
   public int size() {
@@ -99,8 +114,16 @@ public final class DestinationClasses {
     }
   }
 
-  /** Returns whether switch {@code device} has links to the hosts of {@code destinationClass}. */
+  /**
+   * Returns whether {@code device}, which may be NONE, has links to the hosts of {@code
+   * destinationClass}.
+   */
   public boolean isAttached(int destinationClass, int device) {
+    long pair = switchPairs[destinationClass];
+    if (pair != MANY_SWITCHES) {
+      // One comparison, because a branch on which switch it is would be mispredicted.
+      return (long) ((int) pair - device) * ((int) (pair >> 32) - device) == 0;
+    }
     int end = switchOffsets.getInt(destinationClass + 1);
     for (int index = switchOffsets.getInt(destinationClass); index < end; index++) {
       if (switches.getInt(index) == device) {

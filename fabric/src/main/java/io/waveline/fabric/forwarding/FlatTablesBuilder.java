@@ -117,6 +117,11 @@ public final class FlatTablesBuilder {
     return memberOffset;
   }
 
+  /** Sends the flows at switch {@code device} to its {@link DeviceTable}. */
+  public void markUnresolved(int device) {
+    headers.set(HEADER_LENGTH * device + FlatTables.ROW_OFFSET, FlatTables.UNRESOLVED_ROW_OFFSET);
+  }
+
   public long getMember(int index) {
     return members.getLong(index);
   }
@@ -184,13 +189,22 @@ public final class FlatTablesBuilder {
   private int appendRow(int[] runs) {
     int rowOffset = rows.size();
     int first = 0;
+    int uniformEnd = 0;
     for (int pageStart = 0; pageStart < pageCount * PAGE_LENGTH; pageStart += PAGE_LENGTH) {
+      if (pageStart + PAGE_LENGTH <= uniformEnd) {
+        // One run covers both this page and the one before.
+        rows.add(rows.getInt(rows.size() - 1));
+        continue;
+      }
       while (first + 2 < runs.length && runs[first + 2] <= pageStart) {
         first += 2;
       }
       int end = first + 2;
       while (end < runs.length && runs[end] < pageStart + PAGE_LENGTH) {
         end += 2;
+      }
+      if (end == first + 2) {
+        uniformEnd = end < runs.length ? runs[end] : Integer.MAX_VALUE;
       }
       int[] pageRuns = Arrays.copyOfRange(runs, first, end);
       for (int index = 0; index < pageRuns.length; index += 2) {

@@ -19,6 +19,13 @@ final class CableSelector {
   /** By the first directed link of a host: the hop over any of its switches. */
   private final int[] hopsByHost;
 
+  // The results of findLags.
+  private final int[] lagPositions = new int[FlowBatch.CAPACITY];
+  private final int[] foundLags = new int[FlowBatch.CAPACITY];
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private int prefetchSum;
+
   CableSelector(Topology topology, BundleTable bundles) {
     this.topology = topology;
     this.bundles = bundles;
@@ -27,18 +34,57 @@ final class CableSelector {
     hopsByHost = new int[topology.hasMultihomedHosts() ? 2 * topology.getHostCount() : 0];
   }
 
-  /** Returns {@code hop} unless it is the leader of a LAG. The reported cables may be NONE. */
-  int selectMember(int hop, int ingressCable, int egressCable) {
-    int lag = bundles.isBundle(hop) ? Topology.NONE : lags.findBundle(hop);
-    if (lag == Topology.NONE) {
-      return hop;
+  /**
+   * Finds the LAGs whose leaders are among the first {@code count} of {@code hops}, and returns
+   * their number. Each table is read in a loop of its own, so that the cache misses overlap.
+   */
+  int findLags(int[] hops, int count) {
+    int lagCount = 0;
+    for (int position = 0; !lags.isEmpty() && position < count; position++) {
+      lagPositions[lagCount] = position;
+      lagCount += lags.testBundled(hops[position]);
     }
+    for (int index = 0; index < lagCount; index++) {
+      foundLags[index] = lags.getBundle(hops[lagPositions[index]]);
+    }
+    int sum = 0;
+    for (int index = 0; index < lagCount; index++) {
+      sum += hopsByLag[foundLags[index]];
+    }
+    prefetchSum = sum;
+    return lagCount;
+  }
+
+  /** Returns the position of a result of {@link #findLags} among its hops. */
+  int getLagPosition(int index) {
+    return lagPositions[index];
+  }
+
+  /** Returns the hop over a result of {@link #findLags}. The reported cables may be NONE. */
+  int selectFoundMember(int index, int ingressCable, int egressCable) {
+    int lag = foundLags[index];
     if (egressCable != Topology.NONE && lags.findBundle(egressCable) == lag) {
       return egressCable;
     }
     if (ingressCable != Topology.NONE && lags.findBundle(ingressCable) == lag) {
       return ingressCable;
     }
+    return getLagHop(lag);
+  }
+
+  /**
+   * Brings what {@link #selectHostLink} reads of {@code hosts}, which may be NONE, into the cache.
+   */
+  void prefetchHosts(int[] hosts, int count) {
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      int host = Math.max(hosts[index], topology.getSwitchCount());
+      sum += topology.getAttachmentGroup(host) + hopsByHost[topology.getUplink(host)];
+    }
+    prefetchSum = sum;
+  }
+
+  private int getLagHop(int lag) {
     if (hopsByLag[lag] == ABSENT) {
       hopsByLag[lag] = bundles.addUniformBundle(lags.getMembers(lag));
     }
@@ -62,8 +108,9 @@ final class CableSelector {
       return reportedCable;
     }
     if (device != Topology.NONE) {
-      return selectMember(
-          topology.findUplink(host, device) ^ direction, Topology.NONE, Topology.NONE);
+      int link = topology.findUplink(host, device) ^ direction;
+      int lag = lags.findBundle(link);
+      return lag == Topology.NONE ? link : getLagHop(lag);
     }
     if (hopsByHost[firstLink] == ABSENT) {
       hopsByHost[firstLink] = addHostBundle(host, direction);

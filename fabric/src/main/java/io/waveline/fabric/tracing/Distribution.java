@@ -1,6 +1,9 @@
 package io.waveline.fabric.tracing;
 
-import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.floats.FloatArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
@@ -37,10 +40,14 @@ record Distribution(int[] keys, float[] probabilities) {
   }
 
   static final class Builder {
-    private final Int2DoubleOpenHashMap sums = new Int2DoubleOpenHashMap();
+    /** Each has a key above its index in {@link #terms}. */
+    private final LongArrayList entries = new LongArrayList();
+
+    private final DoubleArrayList terms = new DoubleArrayList();
 
     void add(int key, double probability) {
-      sums.addTo(key, probability);
+      entries.add((long) key << Integer.SIZE | terms.size());
+      terms.add(probability);
     }
 
     void addEvenly(int[] keys, double probability) {
@@ -50,13 +57,20 @@ record Distribution(int[] keys, float[] probabilities) {
     }
 
     Distribution build() {
-      int[] keys = sums.keySet().toIntArray();
-      Arrays.sort(keys);
-      float[] probabilities = new float[keys.length];
-      for (int index = 0; index < keys.length; index++) {
-        probabilities[index] = (float) sums.get(keys[index]);
+      long[] sorted = entries.toLongArray();
+      Arrays.sort(sorted);
+      int[] keys = new int[sorted.length];
+      float[] probabilities = new float[sorted.length];
+      int count = 0;
+      for (int index = 0; index < sorted.length; count++) {
+        keys[count] = (int) (sorted[index] >> Integer.SIZE);
+        double sum = 0;
+        for (; index < sorted.length && sorted[index] >> Integer.SIZE == keys[count]; index++) {
+          sum += terms.getDouble((int) sorted[index]);
+        }
+        probabilities[count] = (float) sum;
       }
-      return new Distribution(keys, probabilities);
+      return new Distribution(IntArrays.trim(keys, count), FloatArrays.trim(probabilities, count));
     }
   }
 }

@@ -5,7 +5,9 @@ import io.waveline.fabric.forwarding.DestinationClasses;
 import io.waveline.fabric.forwarding.DeviceTable;
 import io.waveline.fabric.forwarding.FlatTables;
 import io.waveline.fabric.forwarding.FlatTablesBuilder;
+import io.waveline.fabric.forwarding.Forwarding;
 import io.waveline.fabric.forwarding.GroupTimeline;
+import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.forwarding.SortedArrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -37,9 +39,11 @@ public final class Frontiers {
 
   private static final int ESTIMATED_OBJECT_BYTES = 200;
 
+  /** A hop at an outdated switch takes the tracer's slow path. */
+  private static final int MAX_OUTDATED_SWITCH_COUNT = 256;
+
   private final Topology topology;
   private final DestinationClasses classes;
-  private final DeviceTable[] tables;
   private final BundleTable bundles;
   private final FlatTablesBuilder flatBuilder;
   private final Int2ObjectMap<Frontier> frontierByNode = new Int2ObjectOpenHashMap<>();
@@ -59,6 +63,11 @@ public final class Frontiers {
 
   private final int firstMemberIndex;
   private final long latestFirstRouteMs;
+  private final MemberPredictor predictor;
+  private DeviceTable[] tables;
+
+  /** The switches whose tables are no longer those of the flat tables. */
+  private final BitSet outdatedSwitches = new BitSet();
 
   /** One hop: a link or a bundle, or NONE or AMBIGUOUS if a possible path has no route. */
   record Step(int hop, int nextNode, boolean isChanged) {}
@@ -79,6 +88,43 @@ public final class Frontiers {
     Arrays.fill(sourceNodes, Topology.NONE);
     firstMemberIndex = flatTables.members().length;
     latestFirstRouteMs = view.getForwarding().latestFirstRouteMs();
+    predictor = view.getPredictor();
+  }
+
+  /**
+   * Forgets the steps from the switches whose tables differ in {@code view}, which has the same
+   * topology. Returns false if this cache must be discarded instead.
+   */
+  boolean extendView(RoutingView view) {
+    Forwarding forwarding = view.getForwarding();
+    if (!forwarding.classes().equals(classes)
+        || forwarding.latestFirstRouteMs() != latestFirstRouteMs
+        || !view.getPredictor().equals(predictor)) {
+      return false;
+    }
+    BitSet changedSwitches = new BitSet();
+    for (int device = 0; device < tables.length; device++) {
+      changedSwitches.set(device, !tables[device].equals(forwarding.tables()[device]));
+    }
+    outdatedSwitches.or(changedSwitches);
+    if (outdatedSwitches.cardinality() > MAX_OUTDATED_SWITCH_COUNT) {
+      return false;
+    }
+    tables = forwarding.tables();
+    for (int device : changedSwitches.stream().toArray()) {
+      flatBuilder.markUnresolved(device);
+      frontierByNode.remove(device);
+    }
+    if (!changedSwitches.isEmpty()) {
+      // Other frontiers' members refer to a frontier's node, which therefore stays.
+      nodeByDistribution.forEach(
+          (switches, node) -> {
+            if (Arrays.stream(switches.keys()).anyMatch(changedSwitches::get)) {
+              addFrontier(node, switches, mergeRangeStarts(switches.keys()));
+            }
+          });
+    }
+    return true;
   }
 
   /** Returns tables that are current until the next call of {@link #getStep}. */
@@ -109,7 +155,7 @@ public final class Frontiers {
    */
   boolean hasArrived(int node, int destinationClass) {
     int lowestSwitch = edgeSwitches.getInt(node);
-    if (lowestSwitch == Topology.NONE || !classes.isAttached(destinationClass, lowestSwitch)) {
+    if (!classes.isAttached(destinationClass, lowestSwitch)) {
       return false;
     }
     if (node == sourceNodes[destinationClass]) {

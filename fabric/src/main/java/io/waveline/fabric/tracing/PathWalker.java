@@ -82,8 +82,13 @@ final class PathWalker {
   private final long[] selectedMembers = new long[CAPACITY];
 
   PathWalker(
-      RoutingView view, FlatTables trustedTables, BundleTable bundles, CableSelector cables) {
+      RoutingView view,
+      FlatTables trustedTables,
+      BundleTable bundles,
+      CableSelector cables,
+      @Nullable Frontiers frontiers) {
     this.view = view;
+    this.frontiers = frontiers;
     this.cables = cables;
     hasCableChoices = view.getTopology().hasCableChoices();
     this.trustedTables = trustedTables;
@@ -94,6 +99,11 @@ final class PathWalker {
         hasCableChoices
             && IntStream.range(0, tables.length).anyMatch(view.getPredictor()::hasModel);
     keys = new HashKeys(CAPACITY, view.getForwarding().hasCrc32Switch());
+  }
+
+  /** Returns the frontiers for the walker of {@code laterView}, which replaces this one. */
+  @Nullable Frontiers extendFrontiers(RoutingView laterView) {
+    return frontiers != null && frontiers.extendView(laterView) ? frontiers : null;
   }
 
   void walkPaths(FlowBatch batch, boolean isAck) {
@@ -111,7 +121,7 @@ final class PathWalker {
     int activeCount = startPaths(batch, paths, isAck);
     readActiveFlows(activeCount);
     for (int hopIndex = 1; activeCount > 0 && hopIndex < END_HOP_INDEX; hopIndex++) {
-      FlatTables flatTables = frontiers == null ? trustedTables : frontiers.getFlatTables();
+      FlatTables flatTables = getFlatTables();
       readHeaders(flatTables.headers(), activeCount);
       readEntries(flatTables, activeCount);
       keys.computeHashes(batch.size(), seeds, crc32Masks, hashes);
@@ -124,10 +134,11 @@ final class PathWalker {
         resolveExceptions(
             batch, paths, resolveOpaqueGroups(batch, paths, selectExceptions(activeCount)));
       }
-      if (hasCableChoices) {
-        selectCables(batch, isAck, activeCount);
-      }
       splitMembers(activeCount);
+      if (hasCableChoices) {
+        selectCables(batch, paths, isAck, activeCount);
+        checkArrivals(activeCount);
+      }
       paths.addHops(activeFlows, selectedHops, activeCount, hopIndex);
       if (isAnyFlowAt(activeDestinations, activeCount)) {
         activeCount = removeArrivedFlows(activeCount);
@@ -147,6 +158,10 @@ final class PathWalker {
     if (!isAck) {
       checkPinnedLinks(batch, paths);
     }
+  }
+
+  private FlatTables getFlatTables() {
+    return frontiers == null ? trustedTables : frontiers.getFlatTables();
   }
 
   private void readDestinations(int flowCount, AddressColumns destinations) {
@@ -236,32 +251,40 @@ final class PathWalker {
     lastNodes[flow] = node;
     boolean hasArrived =
         node < tables.length
-            ? topology.getTier(node) == 1
-                && view.getForwarding().classes().isAttached(destinationClasses[flow], node)
+            ? view.getForwarding().classes().isAttached(destinationClasses[flow], node)
+                && topology.getTier(node) == 1
             : getFrontiers().hasArrived(node, destinationClasses[flow]);
     return hasArrived ? destinationSwitches[flow] : node;
   }
 
-  private void selectCables(FlowBatch batch, boolean isAck, int activeCount) {
-    for (int position = 0; position < activeCount; position++) {
+  /** Replaces each selected hop that leads a LAG. */
+  private void selectCables(FlowBatch batch, PathColumns paths, boolean isAck, int activeCount) {
+    int lagCount = cables.findLags(selectedHops, activeCount);
+    for (int index = 0; index < lagCount; index++) {
+      int position = cables.getLagPosition(index);
       int flow = activeFlows[position];
-      long member = selectedMembers[position];
       int hop =
-          cables.selectMember(
-              FlatTables.getHop(member),
+          cables.selectFoundMember(
+              index,
               isAck ? Topology.NONE : batch.ingressCables[flow],
               isAck ? Topology.NONE : batch.egressCables[flow]);
-      if (bundles.isBundle(hop) && !bundles.isBundle(FlatTables.getHop(member))) {
-        PathColumns paths = isAck ? batch.getAckPaths() : batch.getDataPaths();
-        hop = predictMember(batch, paths, flow, paths.getHopCount(flow), hop);
-      }
-      selectedMembers[position] =
-          FlatTables.packMember(hop, checkArrival(flow, FlatTables.getNextNode(member)));
+      selectedHops[position] =
+          hasPredictedSwitch && bundles.isBundle(hop)
+              ? predictMember(batch, paths, flow, paths.getHopCount(flow), hop)
+              : hop;
+    }
+  }
+
+  private void checkArrivals(int activeCount) {
+    for (int position = 0; position < activeCount; position++) {
+      nodes[position] = checkArrival(activeFlows[position], nodes[position]);
     }
   }
 
   /** Replaces the first and the last hop of each path, which are the first links of its hosts. */
   private void selectHostLinks(FlowBatch batch, PathColumns paths, boolean isAck) {
+    cables.prefetchHosts(batch.sources.hosts, batch.size());
+    cables.prefetchHosts(batch.destinations.hosts, batch.size());
     for (int flow = 0; flow < batch.size(); flow++) {
       if (paths.getHopCount(flow) > 0) {
         paths.setHop(
@@ -391,7 +414,7 @@ final class PathWalker {
    * exceptions that remain.
    */
   private int resolveOpaqueGroups(FlowBatch batch, PathColumns paths, int exceptionCount) {
-    long[] members = trustedTables.members();
+    long[] members = getFlatTables().members();
     int remainingCount = 0;
     int predictedCount = 0;
     for (int index = 0; index < exceptionCount; index++) {
@@ -403,7 +426,7 @@ final class PathWalker {
         exceptions[remainingCount++] = position;
       } else if (pinnedSwitches[flow] != node) {
         predictedPositions[predictedCount++] = position;
-      } else if (!selectPinnedMember(position, batch.pinnedLinks[flow])) {
+      } else if (!selectPinnedMember(members, position, batch.pinnedLinks[flow])) {
         exceptions[remainingCount++] = position;
       }
     }
@@ -442,11 +465,11 @@ final class PathWalker {
     view.getPredictor().predictRanks(predictions);
   }
 
-  private boolean selectPinnedMember(int position, int pinnedLink) {
+  private boolean selectPinnedMember(long[] members, int position, int pinnedLink) {
     for (int offset = FlatTables.getOpaqueGroupSize(selectedMembers[position]);
         offset > 0;
         offset--) {
-      long member = trustedTables.members()[memberIndexes[position] + offset];
+      long member = members[memberIndexes[position] + offset];
       if (FlatTables.getHop(member) == pinnedLink) {
         selectedMembers[position] = member;
         return true;

@@ -23,14 +23,16 @@ public final class Tracer {
     this.distrustedSwitches = distrustedSwitches;
     bundles = new BundleTable(view.getTopology());
     cables = new CableSelector(view.getTopology(), bundles);
-    extendView(view);
+    this.view = view;
+    trustedTables = view.getForwarding().flatTables().makeOpaque(distrustedSwitches);
+    walker = new PathWalker(view, trustedTables, bundles, cables, null);
   }
 
   /** Continues with a view of the same routes that ends later. Bundles keep their numbers. */
   public void extendView(RoutingView view) {
     this.view = view;
     trustedTables = view.getForwarding().flatTables().makeOpaque(distrustedSwitches);
-    walker = new PathWalker(view, trustedTables, bundles, cables);
+    walker = new PathWalker(view, trustedTables, bundles, cables, walker.extendFrontiers(view));
   }
 
   /** Looks up the hosts and traces the data and ACK paths of every flow in {@code batch}. */
