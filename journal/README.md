@@ -107,6 +107,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [sFlow leases](decisions/sflow-leases.md)
 - [Naming faults from sFlow samples](decisions/sflow-samples.md)
 - [Placing shards](decisions/shard-placement.md)
+- [Sharing the fits of alternatives](decisions/shared-alternative-fits.md)
 - [What the simulator models, and how](decisions/simulator-model.md)
 - [Simulator speed](decisions/simulator-speed.md)
 - [Stalls with a majority reachable](decisions/site-links.md)
@@ -319,6 +320,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Malformed route input was misread or got the wrong error](bugs/route-request-errors.md)
 - [One upload exhausted a node's heap](bugs/route-upload-memory.md)
 - [Routes were acknowledged before the backup was applied, and lost](bugs/routes-before-restore.md)
+- [False alarms on healthy cables under packet sampling](bugs/sampled-false-alarms.md)
 - [A host's sFlow samples counted between its flow records](bugs/samples-between-slices.md)
 - [A backlog on lossy links between sites keeps publication behind](bugs/saturated-site-links.md)
 - [The founders of a grown cluster founded a second history](bugs/second-history-of-founders.md)

@@ -18,9 +18,37 @@ that hour, so each row gives the faults that its change addresses.
 | A lasting deficit of a bundle member | Partial blackholes, either export | 0 of 6 | **0 of 6** |
 | A spared sibling cable allows an alarm; load by reported port; one unpacking for headers and joins | | Not measured alone | |
 
+## Why flapping is missed
+
+We printed each cable's counts in six runs with 54 flapping links (the scenario `regressions/sampled-flapping.yaml`, seeds 1 to 6), and replayed models on them.
+The detector named 9 of the 54. All of those had over 20 sampled flows a second. An outage yields at most 0.7 nats for each flow that the sibling has meanwhile,
+the sibling loses half of its own flows because their ACKs cross the faulty cable, and stating an outage's time costs about 3 nats. Where only rack switches sample, links
+above the racks have no counts at all.
+
+| Model | Weak link A | Weak link B | Strong link | Highest healthy link, in two runs |
+| --- | --- | --- | --- | --- |
+| Two states, controls capped in each window (the former one) | 8 | 32 | 91 | 107, 14 |
+| Two states, the lesser of the binomial and the Poisson ratio (chosen) | 9 | 32 | 106 | 3, 31 |
+| Four states, with a burst after the outage | 9 | 36 | 126 | 4, 35 |
+| Three states, with that burst | 11 | 30 | 130 | 4, 31 |
+| The same with a dispersion of 1.0 in place of 1.3 | 26 | 54 | 154 | 5, 43 |
+
+The figures are nats over 135 s, and the threshold is 23 without the strongest outage. A burst state helps only links that are named anyway. The measured dispersion was 0.97
+to 1.15, and assuming 1.0 would add two or three links of the 54. We kept 1.3, because that measurement is of the simulator. The healthy link with 107 nats was a
+[false alarm](../bugs/sampled-false-alarms.md). We did not trace the one with 31, which raised none. A link in series is the likely cause, so flapping links are now compared at any distance.
+
+A partial blackhole removes a part of one member's flows. With 23% of one direction blocked, a member with 800 flows a window lost about 15% against its sibling, which a change of
+the traffic's mix can also do. One of 24 was named. The others were outside the promise or beyond the oracle. We changed nothing.
+
+## Latency
+
+Added latency shows only in flows that one switch samples twice in a window. In one missed run, 2,018 of 97,226 samples a window gave a scored record. Two ideas were not built:
+
+- Join the TCP timestamps of all switches on the path, which has about five times the samples. The switches belong to different workers, so this needs another round.
+- A segment's TSval minus its TSecr is the clocks' offset plus a one-way delay. The sum of both directions is the round trip plus the hosts' waits, from one sample each. A record
+  has no room for TSecr, and the lab has no latency fault with which to calibrate those waits.
+
 ## Failures
 
-- The flapping test passes its unit test only. These cables have few samples a second, and the simulator exports each rack's second in one batch. Which of these matters is unknown.
-- `sampled-real-fabric:107721` has a false alarm by sFlow, before and after: L364, in series with 9% loss on L738. Its fitted SACK share is 0.8, twice what the simulator
-  can produce, so its exposure is too low. We suspect correlated bundle hashes. Exposure from the ports' own counts is the next thing to try.
+- The first version had [four kinds of false alarm](../bugs/sampled-false-alarms.md).
 - Tracing was 40% of an evaluation's profile, and 26% with a route cache, on a smaller fabric. A run still takes about 78 s. Generating only what an event touches was not built.
