@@ -11,6 +11,7 @@ import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
 import io.waveline.window.verdict.InputProblem.Kind;
 import io.waveline.window.verdict.Symptom;
+import io.waveline.window.verdict.LinkExplanation;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -87,6 +88,19 @@ class UnknownLoadTest {
     // The inventory verifies the speeds of the core links only.
     assertThat(fabric.verdicts.getLast().details().diagnostics().unverifiedLoad().link())
         .startsWith("host");
+  }
+
+  @Test
+  void oneSampledFlowThatStandsForATerabitPerSecondIsCongestion() {
+    fabric.speedFactor = 40;
+    fabric.samplingInterval = 40;
+    fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
+    runSlowLink(UPLINK, 8, () -> addElephant(ELEPHANT_OCTETS));
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.verdicts.getLast().details().links())
+        .filteredOn(link -> link.link().equals(UPLINK))
+        .extracting(LinkExplanation::status)
+        .containsExactly(LinkExplanation.Status.CONGESTED);
   }
 
   @Test

@@ -75,7 +75,7 @@ final class ExcludedFlows {
   /** Counts by rack the load of a flow that no link between switches has. */
   void addAmbiguousLoad(int flow) {
     int row = traced.rows[flow];
-    double mebibytes = traits.loadBytes[row] * 0x1p-20;
+    double mebibytes = traits.getSummedBytes(row) * 0x1p-20;
     // A flow-sampled record stands for several flows, which are hashed independently.
     int flowCount =
         traits.hasTrait(row, RecordTraits.PACKET_SAMPLED) ? 1 : traits.samplingIntervals[row];
@@ -84,7 +84,7 @@ final class ExcludedFlows {
       int index = 2 * topology.getAttachedSwitch(host) + direction;
       ambiguousLoads.add(
           Statistic.AMBIGUOUS_LOAD_BYTES.getKey(index),
-          traced.weights[flow] * (long) traits.loadBytes[row]);
+          traced.weights[flow] * (long) traits.getSummedBytes(row));
       ambiguousLoads.add(
           Statistic.AMBIGUOUS_SQUARED_LOAD.getKey(index),
           traced.weights[flow] * (long) (mebibytes * mebibytes / flowCount));

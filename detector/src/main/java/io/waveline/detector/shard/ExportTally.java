@@ -122,7 +122,7 @@ final class ExportTally {
     if (device != Topology.NONE) {
       statistics.add(
           Statistic.UNKNOWN_LOAD_BYTES.getKey(cause.getCounterIndex(device)),
-          (long) Math.min(maxBytes, RecordTraits.MAX_LOAD_BYTES));
+          (long) Math.min(maxBytes, RecordTraits.MAX_SUMMED_BYTES));
     }
   }
 

@@ -63,8 +63,14 @@ final class RecordTraits {
 
   private static final long MIN_SYN_RETRY_US = 450_000;
 
-  /** Bounds one record's load so that sums and squares cannot overflow. */
-  static final float MAX_LOAD_BYTES = 0x1p38f;
+  /**
+   * Bounds one record's load. A sampled record can stand for all traffic of its link, and this is a
+   * minute of 9 Tbit/s.
+   */
+  private static final float MAX_LOAD_BYTES = 0x1p46f;
+
+  /** A tighter limit, with which sums of single bytes and of squares cannot overflow. */
+  static final float MAX_SUMMED_BYTES = 0x1p38f;
 
   /** The time over which a record with cumulative counters is assumed to add to the load. */
   private static final float CUMULATIVE_SLICE_US = 10e6f;
@@ -205,8 +211,14 @@ final class RecordTraits {
       float recordOctets = (float) columns.octets[row];
       samplingIntervals[row] = interval;
       octets[row] = recordOctets;
-      loadBytes[row] = Math.min(MAX_LOAD_BYTES, recordOctets * interval);
+      // No single flow exceeds MAX_SUMMED_BYTES, so a corrupt counter gets that limit instead.
+      float limit = Math.min(MAX_LOAD_BYTES, (MAX_SUMMED_BYTES - recordOctets) * MAX_LOAD_BYTES);
+      loadBytes[row] = Math.min(Math.max(MAX_SUMMED_BYTES, limit), recordOctets * interval);
     }
+  }
+
+  float getSummedBytes(int row) {
+    return Math.min(MAX_SUMMED_BYTES, loadBytes[row]);
   }
 
   private void scaleCumulativeLoads(int rowCount) {

@@ -17,7 +17,7 @@ final class TrafficSample {
         countsByPort[chunks.columns.sourcePort[row]]++;
         countsByPort[chunks.columns.destinationPort[row]]++;
         recordCount++;
-        loadBytes += (long) traits.loadBytes[row];
+        loadBytes += (long) traits.getSummedBytes(row);
       }
     }
   }
