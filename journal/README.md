@@ -30,6 +30,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Estimating coverage](decisions/coverage.md)
 - [The path from UDP to the workers](decisions/data-path.md)
 - [Decoding speed](decisions/decode-speed.md)
+- [Deferred fits](decisions/deferred-fits.md)
 - [Which throughputs count as slow](decisions/density-ratio-levels.md)
 - [Stating the smallest loss that would be named](decisions/detectable-loss.md)
 - [What each part of the detector gains](decisions/detector-ablations.md)
@@ -42,6 +43,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Erasure codes for checkpoints and segments](decisions/erasure-codes.md)
 - [The oracle](decisions/evaluation-oracle.md)
 - [Every analyzer votes, and how 1,000 voters elect a leader](decisions/every-analyzer-votes.md)
+- [Evidence against a full queue](decisions/evidence-against-a-full-queue.md)
 - [Evidence under unknown routes](decisions/evidence-under-unknown-routes.md)
 - [A command founds a cluster](decisions/explicit-founding.md)
 - [Learning each exporter's behaviour](decisions/exporter-models.md)
@@ -153,6 +155,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [After a restore, one route change was taken for a full table](bugs/change-taken-for-table.md)
 - [A checkpoint reset forgot silent exporters and open advisories](bugs/checkpoint-reset-forgets-state.md)
 - [Two commands resolved a link wrongly](bugs/cli-link-lookup.md)
+- [A limit on one record's load turned congestion of fast links into alarms](bugs/clipped-record-load.md)
 - [The leader's clock hid a stall, or reported a false one](bugs/clock-offset-hides-stall.md)
 - [After a backward clock step in an outage, a relay forwarded its old watermark](bugs/clock-step-during-an-outage.md)
 - [A short clock step postponed all route changes](bugs/clock-step-postpones-routes.md)

@@ -35,6 +35,7 @@ import io.waveline.detector.attribution.model.Parameter;
 import io.waveline.detector.attribution.model.Scope;
 import io.waveline.detector.attribution.sample.Interruption;
 import io.waveline.detector.attribution.sample.LinkFlow;
+import io.waveline.detector.scoring.FastLog;
 import io.waveline.window.verdict.Symptom;
 import java.util.Comparator;
 import java.util.List;
@@ -253,6 +254,25 @@ public record Attribution(
                     && (other.isRuledOut()
                         || other.cause == CountCause.SWITCH
                         || other.cause == CountCause.SHARED_TRAFFIC));
+  }
+
+  /** Returns the causes that are more probable than the fault, besides a load that is still due. */
+  public List<Cause> listLeadingCauses() {
+    return alternatives.stream()
+        .filter(other -> other.computeLogOdds() < 0 && !(other.cause instanceof UnexportedLoad))
+        .map(Alternative::cause)
+        .toList();
+  }
+
+  /**
+   * Returns whether a cause besides a load that is still due has decisive odds against the fault.
+   */
+  public boolean isFaultRuledOut() {
+    return findFirst(
+            other ->
+                other.computeLogOdds() <= -FastLog.log(Cause.MIN_ODDS)
+                    && !(other.cause instanceof UnexportedLoad))
+        .isPresent();
   }
 
   /** Returns the log odds of the link fault against the most probable other cause. */

@@ -47,7 +47,7 @@ public final class BaselineFreezer {
   /** Before this age no baseline is frozen, and a host's outliers only show that it is slow. */
   static final int MIN_FROZEN_AGE = 5;
 
-  private static final int MAX_FROZEN_WINDOWS = FabricRates.MEMORY_WINDOWS;
+  static final int MAX_FROZEN_WINDOWS = FabricRates.MEMORY_WINDOWS;
 
   /** A score that is still below the threshold after this many frozen windows is model error. */
   private static final int MAX_UNDECIDED_WINDOWS = 30;

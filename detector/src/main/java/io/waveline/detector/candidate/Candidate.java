@@ -250,6 +250,11 @@ public final class Candidate implements CandidateView {
     return frozenWindowCount;
   }
 
+  /** Returns whether the baseline is about to accept the slow flows, which takes a fit of them. */
+  public boolean isBaselineDue() {
+    return frozenWindowCount == BaselineFreezer.MAX_FROZEN_WINDOWS;
+  }
+
   void addFrozenWindow() {
     frozenWindowCount++;
   }
@@ -348,6 +353,7 @@ public final class Candidate implements CandidateView {
     }
     location.renumberLinks(change::mapLink);
     episode.hostPairs.clearPairs();
+    episode.establishedCause = null;
     episode.siblings.changeTopology(link, change);
     link = change.mapLink(link);
   }

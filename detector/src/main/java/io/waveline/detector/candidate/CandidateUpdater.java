@@ -3,7 +3,6 @@ package io.waveline.detector.candidate;
 import io.waveline.detector.attribution.Attribution;
 import io.waveline.detector.attribution.causes.Cause;
 import io.waveline.detector.attribution.causes.CountCause;
-import io.waveline.detector.attribution.causes.UnexportedLoad;
 import io.waveline.detector.attribution.sample.LinkSample;
 import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.localization.Hypotheses;
@@ -14,6 +13,7 @@ import io.waveline.detector.policy.Hysteresis;
 import io.waveline.detector.policy.PolicyState;
 import io.waveline.window.verdict.LinkExplanation;
 import java.util.List;
+import java.util.Optional;
 
 /** Applies the results of a window's stages to the candidates. */
 public record CandidateUpdater(Watchlist watchlist, Observation observation) {
@@ -63,21 +63,27 @@ public record CandidateUpdater(Watchlist watchlist, Observation observation) {
               candidate.isCongested() && utilization >= Incasts.FLOOD_UTILIZATION);
     }
     Episode episode = candidate.getEpisode();
-    List<Cause> leadingCauses =
-        attribution.alternatives().stream()
-            .filter(
-                other -> other.computeLogOdds() < 0 && !(other.cause() instanceof UnexportedLoad))
-            .map(Attribution.Alternative::cause)
-            .toList();
-    episode.hysteresis =
-        episode.hysteresis.addWindow(
-            new Hysteresis.Ranking(
-                episode.windowCount,
-                attribution.computeLogOdds(),
-                !leadingCauses.stream().allMatch(CountCause.class::isInstance),
-                leadingCauses.stream().anyMatch(CountCause.class::isInstance),
-                isThinned,
-                attribution.mayBeHostQueue()));
+    List<Cause> leadingCauses = attribution.listLeadingCauses();
+    Hysteresis.Ranking ranking =
+        new Hysteresis.Ranking(
+            episode.windowCount,
+            attribution.computeLogOdds(),
+            !leadingCauses.stream().allMatch(CountCause.class::isInstance),
+            leadingCauses.stream().anyMatch(CountCause.class::isInstance),
+            isThinned,
+            attribution.mayBeHostQueue());
+    // The windows between two lost fits count as lost too.
+    int windowCount =
+        (episode.establishedCause == null || leadingCauses.isEmpty())
+            ? 1
+            : episode.windowCount - episode.establishedCause.schedule().fittedWindow();
+    for (int window = 0; window < windowCount; window++) {
+      episode.hysteresis = episode.hysteresis.addWindow(ranking);
+    }
+  }
+
+  public void setEstablishedCause(Candidate candidate, Optional<EstablishedCause> cause) {
+    candidate.getEpisode().establishedCause = cause.orElse(null);
   }
 
   /**

@@ -14,6 +14,8 @@ import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.scoring.FastLog;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A candidate's counts since its evidence began, by channel and severity band. */
 public final class Episode {
@@ -63,6 +65,8 @@ public final class Episode {
 
   PolicyState policyState = PolicyState.INITIAL;
 
+  @Nullable EstablishedCause establishedCause;
+
   /** The start of the latest window that lacked records which could show the link's load. */
   long lastUncoveredMs = NO_TIME;
 
@@ -107,6 +111,10 @@ public final class Episode {
 
   public PolicyState getPolicyState() {
     return policyState;
+  }
+
+  public Optional<EstablishedCause> findEstablishedCause() {
+    return Optional.ofNullable(establishedCause);
   }
 
   public HostPairs getHostPairs() {
@@ -208,6 +216,10 @@ public final class Episode {
 
     Codecs.writeFloats(writer, counts);
     policyState.writeTo(writer);
+    writer.writeBoolean(establishedCause != null);
+    if (establishedCause != null) {
+      establishedCause.writeTo(writer);
+    }
   }
 
   static Episode readFrom(BinaryReader reader, int version) {
@@ -232,6 +244,9 @@ public final class Episode {
     }
     if (version > 4) {
       episode.policyState = PolicyState.readFrom(reader);
+    }
+    if (version > 6) {
+      episode.establishedCause = reader.readBoolean() ? EstablishedCause.readFrom(reader) : null;
     }
     return episode;
   }

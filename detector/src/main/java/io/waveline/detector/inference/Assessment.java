@@ -3,10 +3,12 @@ package io.waveline.detector.inference;
 import io.waveline.detector.attribution.Attribution;
 import io.waveline.detector.attribution.Attribution.Alternative;
 import io.waveline.detector.attribution.causes.Cause.Category;
+import io.waveline.detector.attribution.causes.CountCause;
 import io.waveline.detector.attribution.causes.LinkFault;
 import io.waveline.detector.attribution.model.FlowSelection;
 import io.waveline.detector.candidate.Candidate;
 import io.waveline.detector.candidate.Episode;
+import io.waveline.detector.candidate.EstablishedCause;
 import io.waveline.detector.candidate.HostSlowdown;
 import io.waveline.detector.conclusion.Conclusion;
 import io.waveline.detector.localization.WindowEvidence;
@@ -28,6 +30,7 @@ import java.util.Optional;
  * @param isCovered whether enough records of the exporters below the link were counted
  * @param revision the conclusion from packet deficits or port counters, which takes precedence
  * @param slowdown of the host or its services, if that explains the flows better than a fault
+ * @param established the result of an earlier window, if it replaces this window's attribution
  * @param decision of the alarm policy, once the link fault has won
  */
 record Assessment(
@@ -38,6 +41,7 @@ record Assessment(
     boolean isCovered,
     Optional<Conclusion> revision,
     Optional<HostSlowdown> slowdown,
+    Optional<EstablishedCause> established,
     Optional<Decision> decision) {
 
   static Assessment create(
@@ -51,15 +55,41 @@ record Assessment(
         evidence,
         attribution,
         isThinned,
-        candidate.getEpisode().getCoverage() >= LocalCoverage.MIN_LINK_COVERAGE,
+        isCovered(candidate),
+        Optional.empty(),
         Optional.empty(),
         Optional.empty(),
         Optional.empty());
   }
 
+  static Assessment createDeferred(Candidate candidate, WindowEvidence evidence) {
+    return new Assessment(
+        candidate,
+        evidence,
+        Optional.empty(),
+        /* isThinned= */ true,
+        /* isCovered= */ true,
+        Optional.empty(),
+        Optional.empty(),
+        candidate.getEpisode().findEstablishedCause(),
+        Optional.empty());
+  }
+
+  static boolean isCovered(Candidate candidate) {
+    return candidate.getEpisode().getCoverage() >= LocalCoverage.MIN_LINK_COVERAGE;
+  }
+
   Assessment withSlowdown(Optional<HostSlowdown> fitted) {
     return new Assessment(
-        candidate, evidence, attribution, isThinned, isCovered, revision, fitted, decision);
+        candidate,
+        evidence,
+        attribution,
+        isThinned,
+        isCovered,
+        revision,
+        fitted,
+        established,
+        decision);
   }
 
   Assessment withDecision(Decision result) {
@@ -71,10 +101,14 @@ record Assessment(
         isCovered,
         revision,
         slowdown,
+        established,
         Optional.of(result));
   }
 
   Assessment addSwitchEvidence(SwitchEvidence switches, Observation observation) {
+    if (established.isPresent()) {
+      return this;
+    }
     return new Assessment(
         candidate,
         evidence,
@@ -84,6 +118,7 @@ record Assessment(
         SwitchAttribution.reviseConclusion(this, switches, observation)
             .or(() -> UntracedPaths.reviseConclusion(this, observation)),
         slowdown,
+        established,
         decision);
   }
 
@@ -100,7 +135,34 @@ record Assessment(
   }
 
   boolean hasObjection(Category category) {
-    return attribution.filter(result -> result.hasObjection(category)).isPresent();
+    return attribution.filter(result -> result.hasObjection(category)).isPresent()
+        || established.filter(cause -> cause.category() == category).isPresent();
+  }
+
+  /** Returns the service port or the switch of the reported cause, or 0. */
+  int findSubject() {
+    return findObjection()
+        .map(other -> other.comparison().subject())
+        .or(() -> established.map(EstablishedCause::subject))
+        .orElse(0);
+  }
+
+  /** Returns whether the slow flows have an attribution, of this window or of an earlier one. */
+  boolean isAttributed() {
+    return attribution.isPresent() || established.isPresent();
+  }
+
+  /** Returns the causes that the counts did not rule out in that attribution. */
+  List<CountCause> listPossibleCountCauses() {
+    return established
+        .map(cause -> cause.schedule().peakCounts().possibleCauses())
+        .orElseGet(
+            () ->
+                attribution.stream()
+                    .flatMap(result -> result.alternatives().stream())
+                    .filter(other -> other.cause() instanceof CountCause && !other.isRuledOut())
+                    .map(other -> (CountCause) other.cause())
+                    .toList());
   }
 
   /** Returns whether only a load that the records do not show keeps the link fault from winning. */
@@ -119,6 +181,9 @@ record Assessment(
   Conclusion createConclusion() {
     if (revision.isPresent()) {
       return revision.get();
+    }
+    if (established.isPresent()) {
+      return established.get().conclusion();
     }
     if (attribution.isEmpty()
         || !isCovered
@@ -206,6 +271,9 @@ record Assessment(
     if (revision.isPresent()) {
       return revision.get().description();
     }
+    if (established.isPresent()) {
+      return established.get().conclusion().description();
+    }
     if (attribution.isEmpty()) {
       return "too few flows are slow at present to seek their cause";
     }
@@ -222,6 +290,9 @@ record Assessment(
   }
 
   List<LinkExplanation.Alternative> describeAlternatives() {
+    if (established.isPresent()) {
+      return established.get().alternatives();
+    }
     return attribution.stream()
         .filter(
             result -> result.isLinkFault() || revision.flatMap(Conclusion::measurement).isEmpty())

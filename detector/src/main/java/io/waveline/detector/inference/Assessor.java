@@ -45,6 +45,10 @@ final class Assessor {
 
   private record SampledSuspect(
       Candidate candidate, WindowEvidence evidence, AttributionInput input, List<LinkFlow> flows) {
+    SampledSuspect(Candidate candidate, WindowEvidence evidence, AttributionInput input) {
+      this(candidate, evidence, input, Objects.requireNonNull(candidate.getSample()).listFlows());
+    }
+
     FitBudget.Demand createDemand() {
       return new FitBudget.Demand(evidence.link, findPriority(), flows.size());
     }
@@ -78,15 +82,19 @@ final class Assessor {
   static List<Assessment> assessCandidates(
       List<WindowEvidence> evidences, Watchlist watchlist, Observation observation) {
     NearbyQueues queues = new NearbyQueues(watchlist.listCandidates(), observation);
+    List<WindowEvidence> suspectEvidences =
+        evidences.stream()
+            .filter(evidence -> isSuspect(watchlist.getCandidate(evidence.link), observation))
+            .toList();
     List<SampledSuspect> suspects =
         observation
             .parallelism()
             .mapElements(
-                evidences.stream()
-                    .filter(
-                        evidence -> isSuspect(watchlist.getCandidate(evidence.link), observation))
-                    .toList(),
-                evidence -> sampleSuspect(evidence, queues, watchlist, observation));
+                suspectEvidences,
+                evidence -> sampleSuspectIfDue(evidence, queues, watchlist, observation))
+            .stream()
+            .flatMap(Optional::stream)
+            .toList();
     Map<Integer, Integer> flowCounts =
         FitBudget.allocateFlowCounts(
             suspects.stream().map(SampledSuspect::createDemand).toList(),
@@ -103,6 +111,10 @@ final class Assessor {
                     watchlist.slowHosts,
                     observation))
         .forEach(assessment -> assessments.put(assessment.candidate().getLink(), assessment));
+    for (WindowEvidence evidence : suspectEvidences) {
+      assessments.computeIfAbsent(
+          evidence.link, link -> Assessment.createDeferred(watchlist.getCandidate(link), evidence));
+    }
     return evidences.stream()
         .map(
             evidence ->
@@ -206,8 +218,17 @@ final class Assessor {
     return new SampledSuspect(
         candidate,
         evidence,
-        AttributionInputs.createInput(evidence, queues, watchlist, observation),
-        Objects.requireNonNull(candidate.getSample()).listFlows());
+        AttributionInputs.createInput(evidence, queues, watchlist, observation));
+  }
+
+  private static Optional<SampledSuspect> sampleSuspectIfDue(
+      WindowEvidence evidence, NearbyQueues queues, Watchlist watchlist, Observation observation) {
+    Candidate candidate = watchlist.getCandidate(evidence.link);
+    AttributionInput input =
+        AttributionInputs.createInput(evidence, queues, watchlist, observation);
+    return DeferredFits.canDeferFit(candidate, CountCause.findPossibleCauses(input), observation)
+        ? Optional.empty()
+        : Optional.of(new SampledSuspect(candidate, evidence, input));
   }
 
   private static boolean needsReview(Candidate candidate) {

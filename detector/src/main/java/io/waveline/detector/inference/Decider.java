@@ -56,6 +56,11 @@ record Decider(
         .ifPresentOrElse(
             attribution -> updater.addAttribution(candidate, attribution, assessment.isThinned()),
             () -> updater.skipAttribution(candidate, assessment.isThinned()));
+    if (assessment.attribution().isPresent()) {
+      updater.setEstablishedCause(
+          candidate,
+          DeferredFits.establishCause(assessment, concludeWithAdvisory(assessment), observation));
+    }
     assessment
         .slowdown()
         .ifPresent(slowdown -> watchlist.slowHosts.putSlowdown(candidate.getLink(), slowdown));

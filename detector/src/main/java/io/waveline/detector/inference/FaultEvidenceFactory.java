@@ -6,13 +6,16 @@ import io.waveline.detector.attribution.causes.LinkFault;
 import io.waveline.detector.attribution.causes.QueueLoss;
 import io.waveline.detector.attribution.model.Impairment;
 import io.waveline.detector.attribution.model.Parameter;
+import io.waveline.detector.attribution.model.Scope;
 import io.waveline.detector.attribution.sample.HostActivity;
 import io.waveline.detector.candidate.Candidate;
+import io.waveline.detector.candidate.Episode;
 import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.conclusion.Conclusion;
 import io.waveline.detector.conclusion.LocatedConclusion;
 import io.waveline.detector.conclusion.Measurement;
 import io.waveline.detector.localization.CableComparison;
+import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.measurement.PortLoad;
 import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.observation.Observation;
@@ -23,7 +26,9 @@ import io.waveline.detector.rounds.OutlierFlow;
 import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.Symptom;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -78,13 +83,7 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
             && observation.context().getEndMs() - watchlist.lastEmptyWindowEndMs
                 > 2 * observation.getSliceLatencyMs(link) + Windows.LENGTH_MS,
         assessment.attribution().filter(Attribution::isWaitingForLoad).isPresent(),
-        assessment.evidence().members.stream()
-            .map(member -> member.flow.record)
-            .mapToInt(
-                record ->
-                    record.hasFlag(OutlierFlow.PACKET_SAMPLED) ? 1 : record.samplingInterval())
-            .max()
-            .orElse(Integer.MAX_VALUE),
+        findFlowSamplingInterval(assessment),
         findPortState(assessment.candidate(), conclusion),
         IntStream.of(2 * link, 2 * link + 1)
             .anyMatch(
@@ -96,6 +95,31 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
             .anyMatch(
                 direction ->
                     assessment.candidate().getEpisode().getLoad(direction).hasArrivalSurge()));
+  }
+
+  /** Only flows whose data takes the impaired direction can fill it, so their exporters count. */
+  private static int findFlowSamplingInterval(Assessment assessment) {
+    Scope scope =
+        assessment
+            .attribution()
+            .map(result -> result.fault().fit().impairment().scope())
+            .orElse(Scope.BOTH_DIRECTIONS);
+    List<Member> members = assessment.evidence().members;
+    List<Member> senders =
+        members.stream()
+            .filter(
+                member ->
+                    (scope == Scope.UP && member.channel == 0)
+                        || (scope == Scope.DOWN && member.channel == 1))
+            .toList();
+    return (senders.isEmpty() ? members : senders)
+        .stream()
+            .map(member -> member.flow.record)
+            .mapToInt(
+                record ->
+                    record.hasFlag(OutlierFlow.PACKET_SAMPLED) ? 1 : record.samplingInterval())
+            .max()
+            .orElse(Integer.MAX_VALUE);
   }
 
   private PortState findPortState(Candidate candidate, Conclusion conclusion) {
@@ -122,6 +146,26 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
   /** Such a loss needs no slow flows, and so does not depend on their episode. */
   private static Optional<Measurement> findSampledLoss(Conclusion conclusion) {
     return conclusion.measurement().filter(measurement -> measurement.source().isSampled());
+  }
+
+  private FaultEvidence.Controls describeControls(Candidate candidate, long onsetMs) {
+    Episode episode = candidate.getEpisode();
+    return new FaultEvidence.Controls(
+        Math.max(measureLoadRise(candidate, 0, onsetMs), measureLoadRise(candidate, 1, onsetMs)),
+        episode.hasShiftedTraffic());
+  }
+
+  /** Sampling shows the load of many further flows, as after a drain, with little error. */
+  private double measureLoadRise(Candidate candidate, int direction, long onsetMs) {
+    int directedLink = 2 * candidate.getLink() + direction;
+    if (observation.baselines().getMeanArrivalCount(directedLink) < 1) {
+      return 0;
+    }
+    double arrivalRatio = candidate.getEpisode().getLoad(direction).estimateArrivalRatio();
+    return Objects.requireNonNull(candidate.getSample())
+            .getLoad(direction)
+            .estimateMeanUtilization(onsetMs, observation.context().getEndMs())
+        - observation.capacities().getUsualUtilization(directedLink) * Math.max(1, arrivalRatio);
   }
 
   private FaultEvidence.Flows describeFlows(
@@ -157,10 +201,11 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
             watchlist
                 .getQueueDepths()
                 .sumSimilarWeights(link, delayMs, observation.capacities().getSpeedGbps(link))),
-        (isHostLink && !fault.blocksFlows())
+        !fault.blocksFlows()
             ? new FaultEvidence.HostFactor(
                 fault.flows().model().findMedianHostFactor(), fault.computeFactorEvidence())
             : FaultEvidence.HostFactor.NONE,
+        describeControls(candidate, onsetMs),
         (isHostLink && fault.blocksFlows())
             ? new HostActivity(fault.flows().model().getFlows()).computeEvidence()
             : 0,

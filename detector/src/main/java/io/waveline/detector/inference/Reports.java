@@ -77,7 +77,7 @@ public final class Reports {
     for (Assessment assessment : observation.isWarmingUp() ? List.<Assessment>of() : assessments) {
       Candidate candidate = assessment.candidate();
       Status status = getStatus(assessment);
-      int subject = assessment.findObjection().map(other -> other.comparison().subject()).orElse(0);
+      int subject = assessment.findSubject();
       if (status == Status.CONGESTED) {
         floodedLinks.remove(candidate.getLink());
         congestion.add(
@@ -185,6 +185,7 @@ public final class Reports {
                 assessment ->
                     !assessment.candidate().hasAlarm()
                         && assessment.candidate().getQuietWindowCount() == 0
+                        && assessment.established().isEmpty()
                         && assessment.findObjection().isEmpty())
             .mapToDouble(assessment -> assessment.candidate().getScore())
             .max()
@@ -216,7 +217,7 @@ public final class Reports {
     if (candidate.isCongested() && candidate.isCause()) {
       return Status.CONGESTED;
     }
-    if (assessment.attribution().isEmpty()
+    if (!assessment.isAttributed()
         || (assessment.hasObjection(Category.SWITCH) && mayBeNearbyCongestion(assessment))) {
       return Status.WATCHED;
     }
@@ -231,8 +232,7 @@ public final class Reports {
 
   /** Flows toward a full link are slow on all links of the switches that they pass. */
   private static boolean mayBeNearbyCongestion(Assessment assessment) {
-    return assessment.attribution().orElseThrow().alternatives().stream()
-        .anyMatch(other -> other.cause() == CountCause.NEARBY_CONGESTION && !other.isRuledOut());
+    return assessment.listPossibleCountCauses().contains(CountCause.NEARBY_CONGESTION);
   }
 
   private int countSlowSiblings(Candidate candidate, int device) {

@@ -95,6 +95,7 @@ public record FaultEvidence(
       RoundTrips roundTrips,
       Queues queues,
       HostFactor hostFactor,
+      Controls controls,
       double hostActivityEvidence,
       Map<String, Double> margins) {}
 
@@ -150,6 +151,15 @@ public record FaultEvidence(
    * @param similarWeight the same for those that would add about the fitted delay to this link
    */
   public record Queues(double weight, double similarWeight) {}
+
+  /**
+   * What a fault leaves unchanged.
+   *
+   * @param loadRise the mean exported utilization since the onset above the usual one for that many
+   *     new flows, in the direction with more of it. It is 0 for a link that was idle
+   * @param hasShiftedTraffic whether the fabric's traffic was far from its baseline in the episode
+   */
+  public record Controls(double loadRise, boolean hasShiftedTraffic) {}
 
   /**
    * The signs of a host that multiplies the durations of all its flows.

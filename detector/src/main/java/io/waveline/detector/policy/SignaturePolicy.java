@@ -65,24 +65,13 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   /** One of a NIC's receive queues has at most half of the flows. */
   private static final double MAX_RECEIVE_QUEUE_SHARE = 0.5;
 
-  /** The fabric's queues are known from this weight on, and at most the second share may match. */
-  private static final double MIN_QUEUE_WEIGHT = 5;
-
-  private static final double MAX_SIMILAR_QUEUE_SHARE = 0.1;
-
-  /** At 100 Gbit/s, this takes a queue of 250 MB, which only external packet memory provides. */
-  private static final double LONG_DELAY_MS = 20;
-
   private static final double MAX_FACTOR_EVIDENCE_SHARE = 0.8;
   private static final double MIN_DISTINCT_EVIDENCE_PER_FLOW = 0.5;
 
-  private static final int CONFIRMED_WIN_COUNT = 2;
+  /** Hosts that slow their flows this clearly would also cause outliers on the parallel links. */
+  private static final double MIN_COMPARABLE_EVIDENCE_PER_FLOW = 1;
 
-  /** Sampling misses the flows that fill a link with a probability of e to minus their records. */
-  private static final double MIN_EXPECTED_BULK_RECORD_COUNT = 20;
-
-  /** Without large flows, a fitted ceiling can be too low by this factor. */
-  private static final double CEILING_ERROR_FACTOR = 10;
+  static final int CONFIRMED_WIN_COUNT = 2;
 
   /**
    * Consecutive wins: for a fit to be stable, for two more slices of each long flow to arrive, and
@@ -90,46 +79,12 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
    */
   private static final int REPEATED_WIN_COUNT = 4;
 
-  private static final int LOAD_WIN_COUNT = 5;
+  static final int LOAD_WIN_COUNT = 5;
 
-  private static final int LASTING_WIN_COUNT = 10;
+  static final int LASTING_WIN_COUNT = 10;
 
   /** A fault needs about this many windows for its first win. */
   private static final int USUAL_UNDECIDED_WINDOWS = 6;
-
-  /** What can still have caused the records instead of a fault. */
-  private enum Doubt {
-    FULL_LINK("the port's counters show a full link"),
-    UNKNOWN_LOAD("the link may be full, since the records that would show its load are unreliable"),
-    UNSEEN_LOAD("bulk transfers that the records do not show could fill the link"),
-    RECENT_LOAD("bulk transfers that the records do not show yet could fill the link"),
-    HOST_QUEUE("a shaper or a full queue could slow the flows in the same way"),
-    HOST_DROPS("a policer or a queue in the host could drop the packets too"),
-    SLOW_HOST("sampled packets do not rule out a cause in the host"),
-    HOST_FACTOR("a busy host that slows all its flows by one factor fits nearly as well"),
-    ROUTE_CHANGES("a change of routes or bundles could take the traffic away too"),
-    BURSTS("short bursts could overflow the link's queue"),
-    CONNECTION_WAIT("a fixed wait in the host's new connections could do the same"),
-    TENANT_LIMIT("a limit on some of the host's services could do the same"),
-    RECEIVE_QUEUE("one overloaded receive queue of the host could do the same"),
-    PAUSED_HOST("the host may be pausing, since too few flows show it running during the outages"),
-    UNSTABLE_FIT("that has not lasted long enough for an alarm");
-
-    private final String description;
-
-    Doubt(String description) {
-      this.description = description;
-    }
-
-    /** Returns whether further wins alone remove the doubt. */
-    boolean isWait() {
-      return this == RECENT_LOAD || this == UNSTABLE_FIT;
-    }
-
-    Optional<Doubt> keepUnless(boolean isRuledOut) {
-      return isRuledOut ? Optional.empty() : Optional.of(this);
-    }
-  }
 
   static Decision decide(FaultEvidence evidence, PolicyState previous) {
     PolicyState state = previous.addWin(evidence);
@@ -147,10 +102,11 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     SignaturePolicy policy = new SignaturePolicy(evidence, flows, state);
     Signature signature = policy.findSignature();
     Optional<Doubt> doubt =
-        policy
-            .checkUnknownLoad()
-            .or(() -> policy.findDoubt(signature))
-            .or(policy::checkSampledSpans);
+        Doubt.selectDoubt(
+            List.of(
+                policy.checkUnknownLoad(),
+                policy.findDoubt(signature),
+                policy.checkSampledSpans()));
     return doubt.filter(open -> !open.isWait()).isPresent()
         ? createDecision(evidence, signature, doubt, state.addDoubt())
         : createDecision(evidence, signature, doubt.or(policy::checkRepeatedObservations), state);
@@ -227,37 +183,37 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     return switch (signature) {
       case SWITCH_COUNTS, CORE_BLOCKING -> Optional.empty();
       case SAMPLED_LOSS -> checkSampledLoss(evidence, state);
-      case CORE_BOTH_DIRECTIONS -> checkOppositeQueues().or(this::checkMildImpairment);
+      case CORE_BOTH_DIRECTIONS ->
+          Doubt.selectDoubt(List.of(checkOppositeQueues(), checkMildImpairment()));
       case PACKET_DEFICIT, CORE_HEAVY_LOSS, CORE_ONE_DIRECTION ->
-          checkBulkFlows().or(this::checkMildImpairment);
-      case HOST_BLACKHOLE -> isHostActive() ? Optional.empty() : checkStability();
+          Doubt.selectDoubt(List.of(checkBulkFlows(), checkMildImpairment()));
+      case HOST_BLACKHOLE ->
+          isHostActive() ? Optional.empty() : checkRepeatedWins(REPEATED_WIN_COUNT);
       case HOST_FLAPPING ->
           Doubt.PAUSED_HOST.keepUnless(
               isHostActive() || evidence.load().portState() == PortState.DOWN);
       case HOST_LOSS ->
-          checkBulkFlows()
-              .or(this::checkBursts)
-              .or(this::checkUndelayedFlows)
-              .or(this::checkConnectionWait)
-              .or(this::checkBreadth)
-              .or(this::checkShallowShaper)
-              .or(this::checkHostFactor)
-              .or(
-                  () ->
-                      hasOverwhelmingLoss()
-                          ? Optional.empty()
-                          : checkRepeatedWins(REPEATED_WIN_COUNT));
+          Doubt.selectDoubt(
+              List.of(
+                  checkBulkFlows(),
+                  checkBursts(),
+                  checkUndelayedFlows(),
+                  checkConnectionWait(),
+                  checkBreadth(),
+                  checkShallowShaper(),
+                  checkHostFactor(),
+                  checkHostLossWins()));
       case HOST_SLOWDOWN ->
-          checkBulkFlows()
-              .or(this::checkWindow)
-              .or(this::checkHostFactor)
-              .or(this::checkBreadth)
-              .or(
-                  () ->
-                      checkRepeatedWins(
-                          flows.roundTrips().smallFlowCount() >= MIN_REPRESENTATIVE_FLOW_COUNT
-                              ? 1
-                              : LOAD_WIN_COUNT));
+          Doubt.selectDoubt(
+              List.of(
+                  checkBulkFlows(),
+                  checkWindow(),
+                  checkHostFactor(),
+                  checkBreadth(),
+                  checkRepeatedWins(
+                      flows.roundTrips().smallFlowCount() >= MIN_REPRESENTATIVE_FLOW_COUNT
+                          ? 1
+                          : LOAD_WIN_COUNT)));
     };
   }
 
@@ -271,8 +227,20 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
         && exceedsTenantLimit(OVERWHELMING_EVIDENCE);
   }
 
+  /** The evidence rests on the host's usual rate of flows, which a surge changes. */
   private boolean isHostActive() {
-    return flows.hostActivityEvidence() >= MIN_HOST_ACTIVITY_EVIDENCE;
+    return flows.hostActivityEvidence()
+        >= (flows.controls().hasShiftedTraffic()
+            ? OVERWHELMING_EVIDENCE
+            : MIN_HOST_ACTIVITY_EVIDENCE);
+  }
+
+  /** An incast causes overwhelming loss too, but adds load. */
+  private Optional<Doubt> checkHostLossWins() {
+    boolean mayBeIncast =
+        new FullQueue(evidence, flows).hasRisenLoad()
+            && evidence.load().portState() != PortState.SPARE_CAPACITY;
+    return checkRepeatedWins(REPEATED_WIN_COUNT).filter(_ -> mayBeIncast || !hasOverwhelmingLoss());
   }
 
   /** The spans between sampled packets are too coarse to tell a host's waits from its link's. */
@@ -289,77 +257,67 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
         !load.mayBeUnexported() || load.isKnown() || load.portState() == PortState.SPARE_CAPACITY);
   }
 
-  /** Bulk flows fill a queue to its size, which the fabric's other congested links show. */
   private Optional<Doubt> checkBulkFlows() {
     Load load = evidence.load();
     if (load.portState() == PortState.FULL) {
       return Optional.of(Doubt.FULL_LINK);
     }
-    // A slowdown that was divided out may be a queue, and what it leaves fits timeouts.
-    boolean mayBeResidual =
-        flows.hostFactor().knownFactor() > 1
-            && load.flowSamplingInterval() > 1
-            && !flows.impairment().hasDistinctTimeouts();
-    if (mayBeResidual && load.portState() != PortState.SPARE_CAPACITY) {
-      return Optional.of(Doubt.UNSEEN_LOAD);
-    }
-    if (load.portState() == PortState.SPARE_CAPACITY || hasHeavyLoss()) {
+    if (load.portState() == PortState.SPARE_CAPACITY) {
       return Optional.empty();
     }
-    double bulkFlowCount =
-        flows.impairment().msPerMegabyte() * load.speedGbps() / Byte.SIZE / CEILING_ERROR_FACTOR;
-    boolean wouldBeExported =
-        load.flowSamplingInterval() == 1
-            || bulkFlowCount / load.flowSamplingInterval() >= MIN_EXPECTED_BULK_RECORD_COUNT;
-    boolean isUnlikeQueues =
-        flows.queues().similarWeight() <= MAX_SIMILAR_QUEUE_SHARE * flows.queues().weight();
-    return Doubt.UNSEEN_LOAD
-        .keepUnless(load.isKnown() && (wouldBeExported || isUnlikeQueues))
+    // A slowdown that was divided out may be a queue, and what it leaves fits timeouts.
+    if (flows.hostFactor().knownFactor() > 1
+        && load.flowSamplingInterval() > 1
+        && !flows.impairment().hasDistinctTimeouts()) {
+      return Optional.of(Doubt.UNSEEN_LOAD);
+    }
+    FullQueue queue = new FullQueue(evidence, flows);
+    if (!hasHeavyLoss()) {
+      return queue.findDoubt(state);
+    }
+    double lossEvidence = flows.impairment().heavyLossEvidence();
+    if (lossEvidence >= OVERWHELMING_EVIDENCE
+        || evidence.measuredLossRate() >= HEAVY_LOSS_RATE
+        || load.flowSamplingInterval() == 1) {
+      return Optional.empty();
+    }
+    // A few flows of a milder loss can pass for heavy loss, until further flows outweigh them.
+    return Doubt.RISEN_LOAD
+        .keepUnless(!queue.hasRisenLoad())
         .or(
             () ->
-                Doubt.RECENT_LOAD.keepUnless(
-                    (wouldBeExported && !load.hasRisen())
-                        || state.winCount() >= selectQueueWinCount()));
-  }
-
-  /** Returns the wins after which a delay that no other link has had is taken to be no queue. */
-  private int selectQueueWinCount() {
-    if (!evidence.isHostLink()
-        && !evidence.load().hasRisen()
-        && flows.impairment().delayMs() > LONG_DELAY_MS
-        && flows.queues().weight() > 0
-        && flows.queues().similarWeight() == 0) {
-      return CONFIRMED_WIN_COUNT;
-    }
-    return (flows.queues().weight() >= MIN_QUEUE_WEIGHT
-            && evidence.load().portState() != PortState.PENDING)
-        ? LOAD_WIN_COUNT
-        : LASTING_WIN_COUNT;
-  }
-
-  /** Returns the size of a queue that would add the fitted delay at the link's speed. */
-  private double computeQueueMegabytes() {
-    return flows.impairment().delayMs() * evidence.load().speedGbps() / Byte.SIZE;
+                Doubt.UNSTABLE_FIT.keepUnless(
+                    lossEvidence * state.clearCount() >= OVERWHELMING_EVIDENCE));
   }
 
   /** Many flows can fill both directions, but their load shows within two active timeouts. */
   private Optional<Doubt> checkOppositeQueues() {
+    if (hasHeavyLoss() || evidence.load().flowSamplingInterval() == 1) {
+      return Optional.empty();
+    }
     return checkBulkFlows()
-        .filter(
-            _ ->
-                !hasHeavyLoss()
-                    && evidence.load().flowSamplingInterval() > 1
-                    && state.winCount() < LOAD_WIN_COUNT);
+        .flatMap(
+            doubt ->
+                doubt == Doubt.RISEN_LOAD
+                    ? Optional.of(doubt)
+                    : Doubt.RECENT_LOAD.keepUnless(state.winCount() >= LOAD_WIN_COUNT));
   }
 
+  /** Slightly slower hosts show on all their uplinks, but first on one of them. */
   private Optional<Doubt> checkMildImpairment() {
+    if (hasHeavyLoss()) {
+      return Optional.empty();
+    }
+    double evidencePerFlow = flows.impairment().evidence() / flows.flowCount();
+    boolean mayBeSlowHosts =
+        evidence.source() == Source.FLOW_DURATIONS
+            && flows.roundTrips().smallFlowCount() > 0
+            && evidencePerFlow < MIN_COMPARABLE_EVIDENCE_PER_FLOW;
     boolean isLoadExact = evidence.load().isKnown() && evidence.load().flowSamplingInterval() == 1;
-    // Slightly slower hosts show on all their uplinks, but first on one of them.
-    boolean isDistinct =
-        flows.impairment().evidence() >= MIN_DISTINCT_EVIDENCE_PER_FLOW * flows.flowCount();
-    return (hasHeavyLoss() || isLoadExact)
-        ? Optional.empty()
-        : checkRepeatedWins(isDistinct ? 1 : REPEATED_WIN_COUNT);
+    int minWinCount = evidencePerFlow >= MIN_DISTINCT_EVIDENCE_PER_FLOW ? 1 : REPEATED_WIN_COUNT;
+    return checkHostFactor()
+        .filter(_ -> mayBeSlowHosts)
+        .or(() -> checkRepeatedWins(minWinCount).filter(_ -> !isLoadExact));
   }
 
   /**
@@ -424,10 +382,11 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   }
 
   private Optional<Doubt> checkWindow() {
-
     return Doubt.HOST_QUEUE.keepUnless(
         flows.roundTrips().windowMegabytes()
-                > Math.min(MIN_WINDOW_MEGABYTES, MIN_LINK_SHARE * computeQueueMegabytes())
+                > Math.min(
+                    MIN_WINDOW_MEGABYTES,
+                    MIN_LINK_SHARE * new FullQueue(evidence, flows).computeMegabytes())
             || hasLastedWithoutSmallFlows());
   }
 

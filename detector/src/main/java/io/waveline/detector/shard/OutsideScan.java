@@ -50,6 +50,7 @@ final class OutsideScan {
             ? 0
             : Math.clamp(topology.getTier(exporter), 1, MAX_TIER);
     int meteringPoint = 2 * tier + ((chunks.columns.flags[row] & FlowRecord.EGRESS) == 0 ? 0 : 1);
-    bytesByIndex.addTo(kind.getCounterIndex(device, meteringPoint), (long) traits.getSummedBytes(row));
+    bytesByIndex.addTo(
+        kind.getCounterIndex(device, meteringPoint), (long) traits.getSummedBytes(row));
   }
 }

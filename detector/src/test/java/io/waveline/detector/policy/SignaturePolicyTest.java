@@ -43,6 +43,10 @@ class SignaturePolicyTest {
   private boolean hasDistinctTimeouts;
   private double knownFactor = 1;
   private double factorEvidence;
+  private double loadRise;
+  private boolean hasShiftedTraffic;
+  private double msPerMegabyte;
+  private double timeoutRate;
   private double hostActivityEvidence;
   private IntPredicate isWin = _ -> true;
 
@@ -71,8 +75,118 @@ class SignaturePolicyTest {
   }
 
   @Test
+  void waitsForFurtherSlicesIfALongDelayHasACeiling() {
+    symptom = Symptom.REDUCED_RATE;
+    similarQueueWeight = 0;
+    delayMs = 30;
+    assertThat(findAlarmWindow()).hasValue(5);
+    msPerMegabyte = 10_000;
+    assertThat(findAlarmWindow()).hasValue(5);
+  }
+
+  @Test
+  void raisesNoAlarmBeforeQueuesAreKnownUnlessNoQueueHasTheImpairment() {
+    queueWeight = 0;
+    similarQueueWeight = 0;
+    symptom = Symptom.LOSS;
+    timeoutRate = 0.008;
+    assertThat(findAlarmWindow()).isEmpty();
+    timeoutRate = 0.03;
+    assertThat(findAlarmWindow()).hasValue(10);
+
+    symptom = Symptom.REDUCED_RATE;
+    msPerMegabyte = 10;
+    assertThat(findAlarmWindow()).isEmpty();
+    delayMs = 20;
+    assertThat(findAlarmWindow()).hasValue(10);
+    isHostLink = true;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void needsOverwhelmingLossOrSpareCapacityOnALinkWhoseLoadHasRisen() {
+    similarQueueWeight = 0;
+    loadRise = 0.1;
+    assertThat(findAlarmWindow()).isEmpty();
+    symptom = Symptom.LOSS;
+    heavyLossEvidence = 10;
+    assertThat(findAlarmWindow()).isEmpty();
+    heavyLossEvidence = 100;
+    assertThat(findAlarmWindow()).hasValue(1);
+    heavyLossEvidence = 0;
+    portState = PortState.SPARE_CAPACITY;
+    assertThat(findAlarmWindow()).hasValue(1);
+  }
+
+  @Test
+  void raisesNoAlarmForAnUplinkWhoseHostsAreSlow() {
+    directionEvidence = 30;
+    factorEvidence = 240;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void countsTheFlowsBehindACeilingWithLessConfidenceIfLossLowersIt() {
+    symptom = Symptom.REDUCED_RATE;
+    msPerMegabyte = 1000;
+    assertThat(findAlarmWindow()).hasValue(5);
+    timeoutRate = 0.008;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void needsStableWinsForOverwhelmingLossOnAHostLinkWhoseLoadHasRisen() {
+    setHostLoss();
+    heavyLossEvidence = 200;
+    serviceEvidences = List.of(90.0, 80.0, 70.0, 60.0, 50.0);
+    isWin = window -> window == 20 || window == 21;
+    assertThat(findAlarmWindow()).hasValue(20);
+    loadRise = 0.2;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void takesNoQueueSizeFromASingleLinkAmongSeveral() {
+    similarQueueWeight = 1;
+    queueWeight = 3;
+    assertThat(findAlarmWindow()).isEmpty();
+    queueWeight = 4;
+    assertThat(findAlarmWindow()).hasValue(10);
+    queueWeight = 12;
+    similarQueueWeight = 2;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void countsNoWindowAsClearInWhichAWaitPrecedesAFailedCheck() {
+    isHostLink = true;
+    similarQueueWeight = 0;
+    isWin =
+        window -> {
+          // The check fails only while the policy also waits for further slices.
+          windowMegabytes = window <= 9 ? 0.001 : 1;
+          return true;
+        };
+    queueWeight = 4;
+    assertThat(findAlarmWindow()).hasValue(11);
+  }
+
+  @Test
+  void needsOverwhelmingEvidenceOfARunningHostDuringASurge() {
+    isHostLink = true;
+    hasShiftedTraffic = true;
+    symptom = Symptom.FLAPPING;
+    hostActivityEvidence = 20;
+    assertThat(findAlarmWindow()).isEmpty();
+    hostActivityEvidence = 50;
+    assertThat(findAlarmWindow()).hasValue(1);
+  }
+
+  @Test
   void raisesNoAlarmWhileCountersShowAFullLink() {
     symptom = Symptom.LOSS;
+    heavyLossEvidence = 8;
+    assertThat(findAlarmWindow()).hasValue(5);
     heavyLossEvidence = 100;
     assertThat(findAlarmWindow()).hasValue(1);
     portState = PortState.FULL;
@@ -281,7 +395,13 @@ class SignaturePolicyTest {
             500,
             /* isPacketSampled= */ false,
             new FaultEvidence.Impairment(
-                270, affectedShare, delayMs, 0, 0, heavyLossEvidence, hasDistinctTimeouts),
+                270,
+                affectedShare,
+                delayMs,
+                msPerMegabyte,
+                timeoutRate,
+                heavyLossEvidence,
+                hasDistinctTimeouts),
             new FaultEvidence.Breadth(
                 directionEvidence,
                 serviceEvidences,
@@ -290,6 +410,7 @@ class SignaturePolicyTest {
                 100, (int) (100 * undelayedShare), undelayedShare, windowMegabytes),
             new FaultEvidence.Queues(queueWeight, similarQueueWeight),
             new FaultEvidence.HostFactor(knownFactor, factorEvidence),
+            new FaultEvidence.Controls(loadRise, hasShiftedTraffic),
             hostActivityEvidence,
             Map.of()));
   }
