@@ -78,11 +78,15 @@ final class AgentLeases {
   }
 
   private Novelty admitDatagram(SflowDatagram datagram) {
-    if (leases.stream().anyMatch(lease -> lease.counted.hasFingerprint(datagram.fingerprint()))) {
-      return Novelty.COPY;
+    for (SflowLease lease : leases) {
+      if (lease.counted.hasFingerprint(datagram.fingerprint())) {
+        return Novelty.COPY;
+      }
     }
-    if (leases.stream().anyMatch(lease -> mayHaveCounted(lease, datagram))) {
-      return Novelty.UNKNOWN;
+    for (SflowLease lease : leases) {
+      if (mayHaveCounted(lease, datagram)) {
+        return Novelty.UNKNOWN;
+      }
     }
     SflowLease lease = findRenewedLease(datagram);
     if (lease == null) {
@@ -113,14 +117,22 @@ final class AgentLeases {
   }
 
   private @Nullable SflowLease findRenewedLease(SflowDatagram datagram) {
-    return leases.stream()
-        .filter(lease -> lease.isRenewedBy(datagram))
-        .min(
-            Comparator.<SflowLease, Boolean>comparing(
-                    lease -> lease.getEndMs() < datagram.captureMs() - Windows.LENGTH_MS)
-                .thenComparingLong(lease -> lease.measureSequenceGap(datagram))
-                .thenComparingLong(lease -> lease.measureDelayChangeMs(datagram)))
-        .orElse(null);
+    SflowLease best = null;
+    for (SflowLease lease : leases) {
+      if (lease.isRenewedBy(datagram)
+          && (best == null || createFitOrder(datagram).compare(lease, best) < 0)) {
+        best = lease;
+      }
+    }
+    return best;
+  }
+
+  /** The lease that fits {@code datagram} best is first. */
+  private static Comparator<SflowLease> createFitOrder(SflowDatagram datagram) {
+    return Comparator.<SflowLease, Boolean>comparing(
+            lease -> lease.getEndMs() < datagram.captureMs() - Windows.LENGTH_MS)
+        .thenComparingLong(lease -> lease.measureSequenceGap(datagram))
+        .thenComparingLong(lease -> lease.measureDelayChangeMs(datagram));
   }
 
   /** Returns the end of the latest window that counted a datagram. */

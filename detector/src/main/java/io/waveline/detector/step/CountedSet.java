@@ -41,12 +41,18 @@ final class CountedSet {
   /** Of {@link #recentDatagrams} and {@link #anchors}. */
   private final NavigableSet<Fingerprint> fingerprints = new TreeSet<>();
 
+  /** No fingerprint has a higher number, so most new datagrams need no search. */
+  private long sequenceLimit = Long.MIN_VALUE;
+
   boolean hasFingerprint(Fingerprint fingerprint) {
-    return fingerprints.contains(fingerprint);
+    return fingerprint.sequence() <= sequenceLimit && fingerprints.contains(fingerprint);
   }
 
   /** Returns whether the hash of a datagram with the number {@code sequence} is retained. */
   boolean hasHashOf(long sequence) {
+    if (sequence > sequenceLimit) {
+      return false;
+    }
     Fingerprint next = fingerprints.ceiling(new Fingerprint(sequence, Integer.MIN_VALUE));
     return next != null && next.sequence() == sequence;
   }
@@ -75,7 +81,12 @@ final class CountedSet {
       hasUniqueNumbers &= sequence < span.firstSequence() || sequence > span.lastSequence();
     }
     recentDatagrams.addLast(datagram);
-    fingerprints.add(datagram.fingerprint());
+    addFingerprint(datagram.fingerprint());
+  }
+
+  private void addFingerprint(Fingerprint fingerprint) {
+    fingerprints.add(fingerprint);
+    sequenceLimit = Math.max(sequenceLimit, fingerprint.sequence());
   }
 
   /** For each number in {@code span}, all of its datagrams must be added, or none. */
@@ -87,7 +98,7 @@ final class CountedSet {
     recentDatagrams.addAll(other.recentDatagrams);
     spans.addAll(other.spans);
     anchors.addAll(other.anchors);
-    fingerprints.addAll(other.fingerprints);
+    other.fingerprints.forEach(this::addFingerprint);
     hasUniqueNumbers = false;
     hasAllAnchors &= other.hasAllAnchors;
   }
@@ -185,7 +196,7 @@ final class CountedSet {
     CountedSet set = new CountedSet();
     SflowDatagram.readAll(reader).forEach(set::addDatagram);
     set.anchors.addAll(Fingerprint.readAll(reader));
-    set.fingerprints.addAll(set.anchors);
+    set.anchors.forEach(set::addFingerprint);
     set.spans.addAll(reader.readList(CountedSpan::readFrom));
     set.hasAllAnchors = reader.readBoolean();
     set.hasUniqueNumbers = reader.readBoolean();
