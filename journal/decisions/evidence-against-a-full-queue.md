@@ -13,6 +13,7 @@ In such fabrics, 23 of 500 long bulk copies raised an alarm. All figures here ar
 | `week:11200005428` | [A clipped load](../bugs/clipped-record-load.md), which we found later | A risen load withholds the alarm. The rule stays, because it also stops elephants during a surge |
 | `week:11200007428` | A power cap fitted latency on an uplink | The host factor is checked between switches too |
 | `week:620005428`, L633 | An incast lost its fit as congestion for two windows, after 100 s | Overwhelming loss needs stable wins if the load has risen |
+| `week:630004428` | An idle timeout on a slow host fitted loss better than a wait, by 60 of 1,000 nats | The margin is relative too. Three false wins had 2% to 7%, and true ones 10% or more |
 | Repeated pauses in a surge | The surge probably imitated a running host | Overwhelming evidence during a surge |
 
 The first version of these rules withheld alarms that the tests and scenarios demand. Each case showed a rule that was wider than its reason.

@@ -24,6 +24,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   private static final double MIN_HOST_ACTIVITY_EVIDENCE = 8;
 
   private static final double MIN_CONNECTION_WAIT_MARGIN = 35;
+  private static final double MIN_CONNECTION_WAIT_MARGIN_SHARE = 0.1;
   private static final double OVERWHELMING_EVIDENCE = 40;
 
   /** TCP's window is then 12 packets, with which a few flows cannot keep a link full. */
@@ -340,10 +341,14 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
         !isSurgeSlow || evidence.load().portState() == PortState.SPARE_CAPACITY);
   }
 
+  /** Timeouts fit a fixed wait a little better too, by a margin that grows with the flows. */
   private Optional<Doubt> checkConnectionWait() {
+    double minMargin =
+        Math.max(
+            MIN_CONNECTION_WAIT_MARGIN,
+            MIN_CONNECTION_WAIT_MARGIN_SHARE * flows.impairment().evidence());
     return Doubt.CONNECTION_WAIT.keepUnless(
-        flows.margins().getOrDefault(ConnectionOverhead.NAME, MIN_CONNECTION_WAIT_MARGIN)
-            >= MIN_CONNECTION_WAIT_MARGIN);
+        flows.margins().getOrDefault(ConnectionOverhead.NAME, minMargin) >= minMargin);
   }
 
   private Optional<Doubt> checkUndelayedFlows() {

@@ -3,6 +3,7 @@ package io.waveline.detector.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Windows;
+import io.waveline.detector.attribution.causes.ConnectionOverhead;
 import io.waveline.detector.policy.FaultEvidence.PortState;
 import io.waveline.detector.policy.FaultEvidence.Source;
 import io.waveline.window.verdict.Symptom;
@@ -48,6 +49,8 @@ class SignaturePolicyTest {
   private double msPerMegabyte;
   private double timeoutRate;
   private double hostActivityEvidence;
+  private double faultEvidence = 270;
+  private Map<String, Double> margins = Map.of();
   private IntPredicate isWin = _ -> true;
 
   @ParameterizedTest
@@ -142,6 +145,14 @@ class SignaturePolicyTest {
     isWin = window -> window == 20 || window == 21;
     assertThat(findAlarmWindow()).hasValue(20);
     loadRise = 0.2;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void needsAMarginOverAConnectionWaitThatGrowsWithTheEvidence() {
+    margins = Map.of(ConnectionOverhead.NAME, 60.0);
+    setHostLoss();
+    faultEvidence = 1000;
     assertThat(findAlarmWindow()).isEmpty();
   }
 
@@ -395,7 +406,7 @@ class SignaturePolicyTest {
             500,
             /* isPacketSampled= */ false,
             new FaultEvidence.Impairment(
-                270,
+                faultEvidence,
                 affectedShare,
                 delayMs,
                 msPerMegabyte,
@@ -412,6 +423,6 @@ class SignaturePolicyTest {
             new FaultEvidence.HostFactor(knownFactor, factorEvidence),
             new FaultEvidence.Controls(loadRise, hasShiftedTraffic),
             hostActivityEvidence,
-            Map.of()));
+            margins));
   }
 }

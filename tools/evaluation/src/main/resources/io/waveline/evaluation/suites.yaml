@@ -89,6 +89,15 @@ suites:
         - {type: silent_exporters, duration_s: 140, scope: rack}
         - {type: {choice: [loss, reduced_rate, latency, blackhole]}, repeat: 4, start_s: {uniform: [180, 200]}}
 
+  # Congestion first shows the sizes of the queues, as it does in a fabric that has run for a while.
+  known-queues:
+    faults-after-congestion:
+      duration_s: 440
+      export: {records_per_host_second: {log_uniform: [5, 15]}}
+      events:
+        - {type: {choice: [incast, elephants]}, repeat: 30, start_s: 150, every_s: 3, duration_s: {uniform: [15, 40]}}
+        - {type: {choice: [loss, loss, reduced_rate, latency, blackhole, flapping]}, repeat: 12, start_s: {uniform: [300, 315]}}
+
   life-cycle:
     hour-long:
       duration_s: 3960

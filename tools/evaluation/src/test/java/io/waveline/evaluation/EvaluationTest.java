@@ -213,6 +213,7 @@ class EvaluationTest {
   @ValueSource(
       strings = {
         "faults",
+        "known-queues",
         "life-cycle",
         "exporters",
         "events",
