@@ -116,3 +116,11 @@ With 32, a window took 0.6 to 1.1 s for the counts, 0.3 s for the evidence, 2.0 
 | Loads overshot. One owner went from 183 MB and 4.0 s of work to 256 MB and 10.9 s, another from 194 MB and 12.4 s to 108 MB and 4.5 s | Near saturation the work grows with about the 2.5th power of the load, and the correction used the power 0.7 of the work | The power is 0.4 while the average owner is busy |
 
 Always allowing two frozen windows was rejected: under overload it postpones the first skip by a whole slow window.
+
+## A million hosts at 20M and 60M records/s
+
+On one machine, three analyzers that shared three cores took 8.1 s and 19.8 CPU-seconds for a window of `million-hosts.yaml` at 1M records/s (seed 7500003, `measure-window-cost`).
+The localizer's own part was about 3 s of that, so a localizer with cores of its own may keep up. The first window came 96 s after the start, and the next one 10 s after a node was killed.
+
+**Question.** Does that fabric run in real time at 20M records/s and in a surge of 60M, and are its faults named? The generators alone need about 30 and 85 cores for these rates.
+At 2.5M records/s for each owner, the smallest cluster has 24 analyzers with 100 cores, and 16 machines of 8 cores for relays and generators. It is held for one run of 300 s.
