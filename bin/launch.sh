@@ -50,6 +50,8 @@ launch_waveline() {
   if [[ -s $cache ]] && is_cache_current "$jar"; then
     # Replaying its method profiles would compile more and start later; see journal/decisions/node-start.md.
     options+=("-XX:AOTCache=$cache" -XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
+    # JDK 25 runs the cache's machine code even on a processor that lacks its instructions.
+    options+=(-XX:-AOTAdapterCaching)
   fi
   # The JVM refuses two collectors, so a user's choice replaces this tuning.
   if [[ ! ${WAVELINE_JAVA_OPTIONS:-} =~ -XX:\+Use[A-Za-z0-9]+GC ]]; then

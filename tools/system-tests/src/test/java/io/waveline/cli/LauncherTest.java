@@ -63,6 +63,20 @@ class LauncherTest {
     assertThat(runScript(script, directory.resolve("a.jar"))).contains("= " + (64 << 20));
   }
 
+  @Test
+  void ignoresTheMachineCodeOfTheClassCache(@TempDir Path directory) throws Exception {
+    String script =
+        """
+        source ../../bin/launch.sh
+        echo cache >"${1%.jar}.aot"
+        touch -r "${1%.jar}.aot" "$1"
+        launch_waveline echo "$1" node
+        """;
+
+    assertThat(runScript(script, directory.resolve("a.jar")))
+        .contains("-XX:AOTCache=", "-XX:-AOTAdapterCaching");
+  }
+
   private static String runScript(String script, Path jar) throws Exception {
     Process process =
         new ProcessBuilder("bash", "-ec", script, System.getProperty("java.home"), jar.toString())
