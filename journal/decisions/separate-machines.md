@@ -124,3 +124,15 @@ The localizer's own part was about 3 s of that, so a localizer with cores of its
 
 **Question.** Does that fabric run in real time at 20M records/s and in a surge of 60M, and are its faults named? The generators alone need about 30 and 85 cores for these rates.
 At 2.5M records/s for each owner, the smallest cluster has 24 analyzers with 100 cores, and 16 machines of 8 cores for relays and generators. It is held for one run of 300 s.
+
+The first try was lost to [a crash on other processors](../bugs/class-cache-on-another-processor.md). The second (seed 7500004) never left the detector's warm-up, and we stopped it after 200 s.
+
+| What happened | Cause |
+| --- | --- |
+| The first window was published 59 s late | The localizer and then the owners compiled the routes, in 9 s each. One machine had 40% of its time stolen, took 24 s and was excluded |
+| The next windows took 12 to 16 s each, although the analyzers were 80% idle | In the five windows of the warm-up, counting waits for the previous step. Each owner had one worker, which took 3 s, and 7 s on the two slowest machines |
+| The only 8-core analyzer lost the localizer's role, and regained it 87 s later | It was 20 s behind through its own work |
+| 18 windows were skipped as overload | The above |
+
+An owner had one worker because a second one required 96 bytes of input for each link, but the summary was only 5% of the worker's time. Owners now also add a worker for each 1.5 s of measured work.
+The question stands, since no window overlapped another. The next run has three analyzers of 8 cores, as the sizing table advises, and its faults begin after 200 s.

@@ -29,9 +29,14 @@ final class CostMeter {
     totalBytes += byteCount;
   }
 
+  /** Returns the time that one thread needs for {@code byteCount}, by the latest estimate. */
+  long estimateWorkMs(long byteCount) {
+    return (long) (byteCostMs * (double) byteCount);
+  }
+
   /** Returns the time that all threads need for {@code byteCount}, by the latest estimate. */
   long estimateDurationMs(long byteCount) {
-    return (long) (byteCostMs * (double) byteCount / loop.getComputeThreadCount());
+    return estimateWorkMs(byteCount) / loop.getComputeThreadCount();
   }
 
   /** Returns the time for {@code windowBytes} at the speed since the last call, or 0 if unknown. */

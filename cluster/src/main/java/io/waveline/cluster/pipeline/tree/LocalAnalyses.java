@@ -23,13 +23,6 @@ import java.util.stream.LongStream;
  * its shards away.
  */
 public final class LocalAnalyses {
-  private static final long MIN_WORKER_BYTES = 4 << 20;
-
-  /**
-   * A worker's tables and summary grow with the fabric; this much input outweighs them fourfold.
-   */
-  private static final long MIN_WORKER_BYTES_PER_LINK = 48;
-
   private final NodeServices services;
   private final ShardOwner owner;
 
@@ -155,14 +148,12 @@ public final class LocalAnalyses {
   /** Gives each shard, largest first, to the worker with the least load. */
   private Map<Integer, Integer> assignWorkers(long expectedBytes) {
     Topology topology = services.routing().getCurrentTopology();
-    long minWorkerBytes =
-        Math.max(
-            MIN_WORKER_BYTES,
-            topology == null ? 0 : MIN_WORKER_BYTES_PER_LINK * topology.getLinkCount());
     int maxWorkerCount = expectedBytes == 0 ? 1 : services.workerLimit().advanceWindow();
-    // The square root balances the fixed cost of all workers against the time of each.
     long workerCount =
-        (long) Math.ceil(Math.sqrt((double) Math.floorDiv(expectedBytes, minWorkerBytes)));
+        WorkerCounts.selectWorkerCount(
+            expectedBytes,
+            topology == null ? 0 : topology.getLinkCount(),
+            costs.estimateWorkMs(expectedBytes));
     long[] loads = new long[Math.clamp(workerCount, 1, maxWorkerCount)];
     Map<Integer, Integer> workerIndexByShard = new HashMap<>();
     for (int shard : ownedShards) {
