@@ -25,10 +25,12 @@ final class ApiClient implements AutoCloseable {
   static final class StatusException extends IOException {
     private static final long serialVersionUID = 1;
     final int status;
+    final String body;
 
     StatusException(HttpResponse<String> response) {
       super(response.uri() + " answered " + response.statusCode() + ": " + response.body());
       status = response.statusCode();
+      body = response.body();
     }
   }
 
@@ -61,7 +63,7 @@ final class ApiClient implements AutoCloseable {
     return JSON.readTree(sendRequest("POST", url, body, timeoutSeconds));
   }
 
-  private String sendRequest(String method, String url, String body, int timeoutSeconds)
+  String sendRequest(String method, String url, String body, int timeoutSeconds)
       throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url))

@@ -127,6 +127,9 @@ final class CheckRun implements AutoCloseable {
     windowRules.checkConvergence();
     if (isSettled) {
       MaintenanceRules.checkPeriods(history, api);
+      for (String node : deployment.hasOperator ? history.nodes : List.<String>of()) {
+        DrainRules.checkServedDrains(history, node, api.getLines(node + DrainRules.PATH));
+      }
     }
     if (history.verifiedCount.get() == 0) {
       eventLog.recordViolation("P2", "no node recomputed any window");
@@ -159,6 +162,7 @@ final class CheckRun implements AutoCloseable {
     startTask("sampler", this::sampleAvailability);
     if (deployment.hasOperator) {
       startTask("maintenance", () -> MaintenanceOperator.startPeriods(history, api));
+      startTask("drains", () -> new DrainOperator(history, api).requestDrains(options.workload.seed));
     }
     if (deployment.senders == Senders.RELAYS) {
       return List.of(startTask("verifier", this::verifyFinalWindow));
@@ -275,6 +279,7 @@ final class CheckRun implements AutoCloseable {
     List<Naming> namings = alarmRules.checkFaults(nowMs, isFinal);
     AdvisoryRules.checkEvents(history, isFinal);
     MaintenanceRules.checkEvents(history);
+    DrainRules.checkAnswers(history);
     if (webhook != null) {
       history.alarmDeliveries.checkReceipts(isFinal);
       history.advisoryDeliveries.checkReceipts(isFinal);
@@ -315,6 +320,7 @@ final class CheckRun implements AutoCloseable {
     writeLines("advisories.jsonl", history.advisories.getLines());
     writeLines("alarm-deliveries.jsonl", history.alarmDeliveries.getReceipts());
     writeLines("advisory-deliveries.jsonl", history.advisoryDeliveries.getReceipts());
+    writeLines("drains.jsonl", history.drainAnswers);
     writeLines("ledger.jsonl", totals);
     ApiClient.JSON
         .writerWithDefaultPrettyPrinter()

@@ -26,6 +26,7 @@ final class History {
   final Deliveries advisoryDeliveries;
   final AtomicInteger verifiedCount = new AtomicInteger();
   final List<MaintenanceRules.Period> maintenance = new CopyOnWriteArrayList<>();
+  final List<DrainRules.Answer> drainAnswers = new CopyOnWriteArrayList<>();
 
   /** The end of each stall of the route feed, by its start. */
   final ConcurrentSkipListMap<Long, Long> routeFeedStalls = new ConcurrentSkipListMap<>();
