@@ -13,8 +13,13 @@ record WavelineCommand(List<String> prefix) {
         .redirectErrorStream(true);
   }
 
+  /** Returns the standard output. Standard error is inherited. */
   String run(String... arguments) throws IOException, InterruptedException {
-    Process process = createProcessBuilder(arguments).start();
+    Process process =
+        createProcessBuilder(arguments)
+            .redirectErrorStream(false)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     if (process.waitFor() != 0) {
       throw new IOException("waveline " + String.join(" ", arguments) + " failed: " + output);
