@@ -14,6 +14,7 @@ from lab.sites.machines import Machine, cut_power, set_packet_filter
 
 MAX_OUTAGE_S = 20
 SITE_LOSS_S = 100
+INDEX_COPY_COUNT = 3
 
 # The time for a restarted route feed to deliver its tables.
 FEED_RECOVERY_S = 10
@@ -103,6 +104,8 @@ class FailureInjector:
             cut_power(machines)
         for machine in machines:
             machine.kill_processes()
+        if kind == "empty_disk" and len(machines) >= INDEX_COPY_COUNT:
+            self.log_span("index_loss", get_time_ms(), get_time_ms())
         if kind in ("empty_disk", "lose_site"):
             for machine in machines:
                 machine.empty_disk()

@@ -28,7 +28,7 @@ final class DeploymentOptions {
   @Option(
       names = "--failure-log",
       paramLabel = "FILE",
-      description = "JSON lines in which the injector states stalls of route feeds and partitions.")
+      description = "JSON lines in which the injector states the failures that change a rule.")
   @Nullable Path failureLog;
 
   @Option(

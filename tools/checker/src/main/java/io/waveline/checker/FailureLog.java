@@ -22,6 +22,7 @@ final class FailureLog {
           history.routeFeedStalls.put(startMs, endMs);
         }
         case "no_majority" -> history.partitionsWithoutMajority.put(startMs, endMs);
+        case "index_loss" -> history.indexLossTimesMs.add(endMs);
         default -> throw new IOException(file + " has a line of an unknown kind: " + line);
       }
     }

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.databind.JsonNode;
@@ -36,6 +38,9 @@ final class History {
 
   /** The end of each partition that has no side with a majority, by its start. */
   final ConcurrentSkipListMap<Long, Long> partitionsWithoutMajority = new ConcurrentSkipListMap<>();
+
+  /** When three or more disks in several zones were lost, and so perhaps all copies of an index. */
+  final NavigableSet<Long> indexLossTimesMs = new ConcurrentSkipListSet<>();
 
   /** One sample a second, by wall clock time. */
   final ConcurrentSkipListMap<Long, Availability> availability = new ConcurrentSkipListMap<>();

@@ -19,6 +19,9 @@ final class WindowRules {
   /** The documented shortest backlog that may be skipped, less its first window. */
   private static final long MIN_SKIP_DELAY_MS = 25_000;
 
+  /** Senders repeat a message up to eight windows later, and failures can delay those. */
+  private static final long MAX_REPEAT_DELAY_MS = 240_000;
+
   private final History history;
   private final EventLog eventLog;
   private final DeploymentOptions deployment;
@@ -64,6 +67,9 @@ final class WindowRules {
         checkMajority(window, nowMs);
       }
       checkPartitions(window);
+      if (deployment.failureLog != null) {
+        checkExpiry(window, totals);
+      }
       previousObservedMs = entry.observedMs();
       startMs += Workload.WINDOW_MS;
     }
@@ -154,6 +160,15 @@ final class WindowRules {
     if (partition != null && window.path("published_ms").asLong(0) < partition.getValue()) {
       eventLog.recordViolation(
           "majority", "published in a partition without a majority: " + window);
+    }
+  }
+
+  private void checkExpiry(JsonNode window, Totals totals) {
+    Long lossMs = history.indexLossTimesMs.ceiling(totals.startMs());
+    if (totals.expired() > 0
+        && (lossMs == null || lossMs > window.path("published_ms").asLong(0) + MAX_REPEAT_DELAY_MS)) {
+      eventLog.recordViolation(
+          "expiry", "a message of window " + totals.startMs() + " expired without a loss of its index");
     }
   }
 

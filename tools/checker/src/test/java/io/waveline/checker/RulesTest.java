@@ -38,6 +38,7 @@ class RulesTest {
   private final List<ObjectNode> windows = new ArrayList<>();
   private final List<ObjectNode> events = new ArrayList<>();
   private final List<ObjectNode> advisories = new ArrayList<>();
+  private final DeploymentOptions deployment = new DeploymentOptions();
   private boolean areSendersLive;
   private long observationDelayMs = 8000;
 
@@ -156,7 +157,7 @@ class RulesTest {
 
   private List<String> checkHistory() {
     long nowMs = START_MS + 400_000;
-    WindowRules windowRules = new WindowRules(history, new DeploymentOptions(), areSendersLive);
+    WindowRules windowRules = new WindowRules(history, deployment, areSendersLive);
     windowRules.checkWindows(nowMs);
     windowRules.checkConvergence();
     AlarmRules alarmRules = new AlarmRules(history);
@@ -353,6 +354,19 @@ class RulesTest {
     setAvailability(130, 160, new Availability(1, 0));
     publishHistory();
     assertThat(checkHistory()).noneMatch(violation -> violation.startsWith("P4"));
+  }
+
+  @Test
+  void acceptsAnExpiredMessageOnlyIfItsIndexWasLostLater() {
+    deployment.failureLog = Path.of("failures.jsonl");
+    history.indexLossTimesMs.add(getStartMs(5));
+    history.ledger.recordOutcome(getStartMs(3), 0, Outcome.EXPIRED, "b");
+    history.ledger.recordOutcome(getStartMs(6), 0, Outcome.EXPIRED, "b");
+    publishHistory();
+    assertThat(checkHistory())
+        .singleElement()
+        .asString()
+        .startsWith("expiry: a message of window " + getStartMs(6));
   }
 
   @Test
