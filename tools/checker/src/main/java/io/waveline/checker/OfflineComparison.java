@@ -46,26 +46,22 @@ final class OfflineComparison {
     return windowCount;
   }
 
-  /**
-   * Leaves out the windows after the traffic, which a running relay causes, and their events. It
-   * also ends at the first skipped window, since no dataset can state a skip.
-   */
+  /** Leaves out the windows after the traffic, which a running relay causes, and their events. */
   static int compareLines(History history, Publications published, Path file) throws IOException {
-    long skippedMs =
-        history.windows.getLines().stream()
-            .filter(window -> window.has("skipped"))
-            .mapToLong(window -> window.path("start_ms").asLong(0))
-            .min()
-            .orElse(Long.MAX_VALUE);
-    List<JsonNode> expected = filterLines(ApiClient.parseLines(Files.readString(file)), skippedMs);
+    List<JsonNode> expected = ApiClient.parseLines(Files.readString(file));
     List<JsonNode> actual =
-        filterLines(published.getLines(), Math.min(skippedMs, history.workload.endMs));
+        published.getLines().stream()
+            .filter(
+                line ->
+                    (line.has("window") ? line.path("window") : line).path("start_ms").asLong(0)
+                        < history.workload.endMs)
+            .toList();
     for (int index = 0; index < Math.max(expected.size(), actual.size()); index++) {
       Object expectedLine = index < expected.size() ? expected.get(index) : "nothing";
       Object actualLine =
           index < actual.size()
               ? ((ObjectNode) actual.get(index).deepCopy())
-                  .remove(List.of("published_ms", "offset"))
+                  .remove(List.of("published_ms", "offset", "skipped"))
               : "nothing";
       if (!expectedLine.equals(actualLine)) {
         history.eventLog.recordViolation(
@@ -76,15 +72,6 @@ final class OfflineComparison {
       }
     }
     return expected.size();
-  }
-
-  private static List<JsonNode> filterLines(List<JsonNode> lines, long beforeMs) {
-    return lines.stream()
-        .filter(
-            line ->
-                (line.has("window") ? line.path("window") : line).path("start_ms").asLong(0)
-                    < beforeMs)
-        .toList();
   }
 
   private static void writeCapture(History history, Path file) throws IOException {
