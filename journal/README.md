@@ -83,6 +83,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Faults under packet sampling](decisions/packet-sampling.md)
 - [Windows that stop the cluster](decisions/poison-windows.md)
 - [Port counters from Prometheus](decisions/polled-counters.md)
+- [The promises of the manual, against those of d35e9d7](decisions/promises-after-the-redesign.md)
 - [What we took from published localizers](decisions/published-methods.md)
 - [A queue or a fault on a host link](decisions/queue-or-fault.md)
 - [A lab of real TCP](decisions/real-tcp-lab.md)
@@ -314,6 +315,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A switch that returned to the inventory had its former derived routes](bugs/returning-switch-keeps-routes.md)
 - [Review of the tests replaced since a09a53a7](bugs/review-of-replaced-tests.md)
 - [Tests that became weaker after the module move](bugs/review-of-tests-after-the-module-move.md)
+- [Review of the tests that changed before the release](bugs/review-of-tests-before-the-release.md)
 - [The third site kept all shards after a cut had healed (cluster 26)](bugs/roles-after-a-healed-cut.md)
 - [A localizer that is slow from its start, and continual restarts](bugs/roles-and-timeouts.md)
 - [Cluster 6 and 7: a rollback without a witness goes unnoticed](bugs/rollback-without-witness.md)

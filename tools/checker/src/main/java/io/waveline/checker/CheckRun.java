@@ -162,7 +162,8 @@ final class CheckRun implements AutoCloseable {
     startTask("sampler", this::sampleAvailability);
     if (deployment.hasOperator) {
       startTask("maintenance", () -> MaintenanceOperator.startPeriods(history, api));
-      startTask("drains", () -> new DrainOperator(history, api).requestDrains(options.workload.seed));
+      startTask(
+          "drains", () -> new DrainOperator(history, api).requestDrains(options.workload.seed));
     }
     if (deployment.senders == Senders.RELAYS) {
       return List.of(startTask("verifier", this::verifyFinalWindow));

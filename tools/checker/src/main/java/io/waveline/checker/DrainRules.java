@@ -39,7 +39,8 @@ final class DrainRules {
   private static boolean areSafeTogether(List<Answer> grants) {
     return countSpines(grants) < Fabric.SPINE_COUNT
         && grants.stream().collect(groupingBy(Answer::rack)).values().stream()
-            .allMatch(rack -> rack.size() <= MAX_GRANTS_PER_RACK && countSpines(rack) == rack.size());
+            .allMatch(
+                rack -> rack.size() <= MAX_GRANTS_PER_RACK && countSpines(rack) == rack.size());
   }
 
   private static long countSpines(List<Answer> grants) {

@@ -166,9 +166,11 @@ final class WindowRules {
   private void checkExpiry(JsonNode window, Totals totals) {
     Long lossMs = history.indexLossTimesMs.ceiling(totals.startMs());
     if (totals.expired() > 0
-        && (lossMs == null || lossMs > window.path("published_ms").asLong(0) + MAX_REPEAT_DELAY_MS)) {
+        && (lossMs == null
+            || lossMs > window.path("published_ms").asLong(0) + MAX_REPEAT_DELAY_MS)) {
       eventLog.recordViolation(
-          "expiry", "a message of window " + totals.startMs() + " expired without a loss of its index");
+          "expiry",
+          "a message of window " + totals.startMs() + " expired without a loss of its index");
     }
   }
 
