@@ -3,6 +3,10 @@ package io.waveline.fabric;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.fabric.forwarding.HashInput;
+import io.waveline.fabric.forwarding.MemberPredictor;
+import io.waveline.fabric.forwarding.MemberSet;
+import io.waveline.fabric.forwarding.PredictionBatch;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.routes.RouteBatch;
@@ -14,29 +18,56 @@ import io.waveline.fabric.tracing.TracedPath;
 import io.waveline.fabric.tracing.Tracer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a tracer reuses between spans must not change its paths. The fabrics are seeded. */
 final class TracedSpansTest {
+  /** The switches of the bits of {@code deviceMask} select their first member. */
+  private record FirstMemberPredictor(long deviceMask) implements MemberPredictor {
+    @Override
+    public boolean hasModel(int device) {
+      return (deviceMask >>> device & 1) != 0;
+    }
+
+    @Override
+    public int predictLink(int device, MemberSet members, HashInput input) {
+      return hasModel(device) ? members.getLink(0) : UNPREDICTED;
+    }
+
+    @Override
+    public void predictRanks(PredictionBatch batch) {
+      for (int index = 0; index < batch.size; index++) {
+        batch.ranks[index] = hasModel(batch.devices[index]) ? 0 : UNPREDICTED;
+      }
+    }
+  }
+
   @Test
-  void anExtendedTracerEqualsANewOne() {
+  void aReusedTracerEqualsANewOne() {
     for (int seed = 0; seed < 60; seed++) {
       RandomFabric fabric = new RandomFabric(seed, EcmpHash.MURMUR3, EcmpHash.OPAQUE);
       RoutingHistory history = new RoutingHistory();
       history.apply(RouteBatch.of(fabric.updates, RandomFabric.END_MS));
-      Tracer extended = new Tracer(history.getView(fabric.topology, 1, 1));
+      BitSet distrusted = new BitSet();
+      distrusted.set(seed % fabric.topology.getSwitchCount(), seed % 2 == 0);
+      Tracer reused = new Tracer(history.getView(fabric.topology, 1, 1), distrusted);
       FlowBatch batch = new FlowBatch();
       for (long toMs = 2; toMs <= RandomFabric.END_MS; toMs += 2) {
-        RoutingView view = history.getView(fabric.topology, 1, toMs);
-        extended.extendView(view);
+        RoutingView view =
+            history
+                .getView(fabric.topology, Math.max(1, toMs / 8 * 8 - 4), toMs)
+                .withPredictor(
+                    new FirstMemberPredictor(fabric.random.nextLong() & fabric.random.nextLong()));
+        reused.changeView(view);
         batch.clear();
         while (batch.size() < 30) {
           batch.add(fabric.createKey(), Math.max(1, toMs - fabric.random.nextInt(4)), toMs);
         }
-        assertThat(describePaths(fabric.topology, extended, batch))
+        assertThat(describePaths(fabric.topology, reused, batch))
             .as("seed %d up to %d ms", seed, toMs)
-            .isEqualTo(describePaths(fabric.topology, new Tracer(view), batch));
+            .isEqualTo(describePaths(fabric.topology, new Tracer(view, distrusted), batch));
       }
     }
   }

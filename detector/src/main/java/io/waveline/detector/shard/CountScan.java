@@ -43,6 +43,8 @@ public final class CountScan {
   private final RecordTraits traits;
   private final RecordScorer scorer;
   private final MeteringPoints points;
+  private final TracerPool tracers;
+  private final TracerPool.Loan tracerLoan;
   private final TracedRecords traced;
   private final FlowBatch batch;
   private final HostProfileTable profiles;
@@ -98,7 +100,9 @@ public final class CountScan {
     outside = new OutsideScan(context.topology(), chunks, traits);
     scorer = new RecordScorer(columns, traits, query.servicePorts(), groups);
     points = new MeteringPoints(context.topology(), corrections, chunks, traits, scorer);
-    traced = new TracedRecords(context, query, chunks, traits, scorer, points);
+    tracers = pool.tracers;
+    tracerLoan = tracers.borrowTracer(context.routing(), query.distrustedSwitches());
+    traced = new TracedRecords(context, query, chunks, traits, scorer, points, tracerLoan.tracer());
     batch = traced.batch;
     excluded = new ExcludedFlows(context, traits, scorer, traced);
     BitSet fullyTracedHosts =
@@ -106,6 +110,7 @@ public final class CountScan {
     fullyTracedHosts.or(query.watchedLinks());
     profiles = new HostProfileTable(context.topology(), query.hostOffsets(), fullyTracedHosts);
     counters = new HopCounters(context.topology(), pool);
+    counters.ensureBundleCapacity(traced.tracer.getBundleCount());
     encoder = new HopEncoder(context.topology(), counters, traced.tracer);
     retained = new RetainedRecords(context.topology(), traced.tracer, groups, pool);
     masked = new MaskedFlows(context.topology(), query.maskedLinks(), scorer, traced);
@@ -127,7 +132,7 @@ public final class CountScan {
   }
 
   void extendRoutes(RoutingView routing) {
-    traced.tracer.extendView(routing);
+    traced.tracer.changeView(routing);
     labels.extendRoutes(routing);
   }
 
@@ -167,6 +172,7 @@ public final class CountScan {
             });
     tunnelHistograms.forEachCounter(summary.getLinkReports()::add);
     cables.collectCounts(evidenceQuery.links(), summary.getLinkReports());
+    tracers.returnTracer(tracerLoan);
     return summary;
   }
 

@@ -23,6 +23,8 @@ public final class CounterPool {
 
   private final long maxPageCount;
 
+  final TracerPool tracers = new TracerPool();
+
   /** Lets retained records take a quarter of the heap. */
   public CounterPool() {
     this(Runtime.getRuntime().maxMemory() / 4);

@@ -95,7 +95,8 @@ final class TracedRecords {
       RecordChunks chunks,
       RecordTraits traits,
       RecordScorer scorer,
-      MeteringPoints points) {
+      MeteringPoints points,
+      Tracer tracer) {
     this.points = points;
     this.context = context;
     this.traits = traits;
@@ -110,7 +111,7 @@ final class TracedRecords {
     columns = chunks.columns;
     exporters = chunks.exporters;
     exportTimesMs = chunks.exportTimesMs;
-    tracer = new Tracer(context.routing(), query.distrustedSwitches());
+    this.tracer = tracer;
     hashMultiplier = HashCommon.murmurHash3(context.startMs() + 1) | 1;
   }
 

@@ -73,7 +73,14 @@ public final class FlatTablesBuilder {
         : topology.getDevice(device).ecmpHash();
   }
 
-  void setTable(int device, DeviceTable table) {
+  /**
+   * Appends the members of switch {@code device}. One whose hash is distrusted stays unresolved.
+   */
+  public void setTable(int device, DeviceTable table) {
+    if (getTables().isDistrusted(device)) {
+      headers.set(HEADER_LENGTH * device + FlatTables.ROW_OFFSET, FlatTables.UNRESOLVED_ROW_OFFSET);
+      return;
+    }
     int memberOffset = members.size();
     EcmpHash hash = getUsableHash(topology, device);
 
@@ -115,11 +122,6 @@ public final class FlatTablesBuilder {
     }
     setHeader(node, memberOffset, runs);
     return memberOffset;
-  }
-
-  /** Sends the flows at switch {@code device} to its {@link DeviceTable}. */
-  public void markUnresolved(int device) {
-    headers.set(HEADER_LENGTH * device + FlatTables.ROW_OFFSET, FlatTables.UNRESOLVED_ROW_OFFSET);
   }
 
   public long getMember(int index) {

@@ -7,7 +7,6 @@ import io.waveline.fabric.forwarding.FlatTables;
 import io.waveline.fabric.forwarding.FlatTablesBuilder;
 import io.waveline.fabric.forwarding.Forwarding;
 import io.waveline.fabric.forwarding.GroupTimeline;
-import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.forwarding.SortedArrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -39,9 +38,6 @@ public final class Frontiers {
 
   private static final int ESTIMATED_OBJECT_BYTES = 200;
 
-  /** A hop at an outdated switch takes the tracer's slow path. */
-  private static final int MAX_OUTDATED_SWITCH_COUNT = 256;
-
   private final Topology topology;
   private final DestinationClasses classes;
   private final BundleTable bundles;
@@ -55,6 +51,11 @@ public final class Frontiers {
   /** For each member that was added here, the start of the earliest span for which it holds. */
   private final LongArrayList validFromTimesMs = new LongArrayList();
 
+  /**
+   * Like {@link #validFromTimesMs}: the members of frontiers. The others are of changed switches.
+   */
+  private final BitSet ownedMembers = new BitSet();
+
   /** By class: the node of the switches of its hosts, or NONE until it is needed. */
   private final int[] sourceNodes;
 
@@ -63,11 +64,7 @@ public final class Frontiers {
 
   private final int firstMemberIndex;
   private final long latestFirstRouteMs;
-  private final MemberPredictor predictor;
   private DeviceTable[] tables;
-
-  /** The switches whose tables are no longer those of the flat tables. */
-  private final BitSet outdatedSwitches = new BitSet();
 
   /** One hop: a link or a bundle, or NONE or AMBIGUOUS if a possible path has no route. */
   record Step(int hop, int nextNode, boolean isChanged) {}
@@ -88,33 +85,32 @@ public final class Frontiers {
     Arrays.fill(sourceNodes, Topology.NONE);
     firstMemberIndex = flatTables.members().length;
     latestFirstRouteMs = view.getForwarding().latestFirstRouteMs();
-    predictor = view.getPredictor();
   }
 
   /**
    * Forgets the steps from the switches whose tables differ in {@code view}, which has the same
    * topology. Returns false if this cache must be discarded instead.
    */
-  boolean extendView(RoutingView view) {
+  boolean changeView(RoutingView view) {
     Forwarding forwarding = view.getForwarding();
     if (!forwarding.classes().equals(classes)
-        || forwarding.latestFirstRouteMs() != latestFirstRouteMs
-        || !view.getPredictor().equals(predictor)) {
+        || forwarding.latestFirstRouteMs() != latestFirstRouteMs) {
       return false;
     }
     BitSet changedSwitches = new BitSet();
     for (int device = 0; device < tables.length; device++) {
-      changedSwitches.set(device, !tables[device].equals(forwarding.tables()[device]));
-    }
-    outdatedSwitches.or(changedSwitches);
-    if (outdatedSwitches.cardinality() > MAX_OUTDATED_SWITCH_COUNT) {
-      return false;
+      DeviceTable table = forwarding.tables()[device];
+      changedSwitches.set(device, !tables[device].equals(table));
+      // A switch whose hash has been learned takes its node back.
+      if (changedSwitches.get(device)
+          || (view.getPredictor().hasModel(device)
+              && getFlatTables().isLearnable(device)
+              && frontierByNode.containsKey(device))) {
+        flatBuilder.setTable(device, table);
+        frontierByNode.remove(device);
+      }
     }
     tables = forwarding.tables();
-    for (int device : changedSwitches.stream().toArray()) {
-      flatBuilder.markUnresolved(device);
-      frontierByNode.remove(device);
-    }
     if (!changedSwitches.isEmpty()) {
       // Other frontiers' members refer to a frontier's node, which therefore stays.
       nodeByDistribution.forEach(
@@ -174,7 +170,7 @@ public final class Frontiers {
   }
 
   boolean ownsMember(int memberIndex) {
-    return memberIndex >= firstMemberIndex;
+    return memberIndex >= firstMemberIndex && ownedMembers.get(memberIndex - firstMemberIndex);
   }
 
   /** Returns whether a member of a frontier holds for a span that starts at {@code fromMs}. */
@@ -289,7 +285,9 @@ public final class Frontiers {
   private Frontier addFrontier(int node, Distribution switches, int[] rangeStarts) {
     Frontier frontier =
         new Frontier(switches, rangeStarts, flatBuilder.setRanges(node, rangeStarts));
-    for (int range = 0; range < rangeStarts.length; range++) {
+    int start = frontier.memberOffset() - firstMemberIndex;
+    ownedMembers.set(start, start + rangeStarts.length);
+    while (validFromTimesMs.size() < start + rangeStarts.length) {
       validFromTimesMs.add(Long.MAX_VALUE);
     }
     frontierByNode.put(node, frontier);

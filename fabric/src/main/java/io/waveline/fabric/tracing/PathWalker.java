@@ -101,9 +101,9 @@ final class PathWalker {
     keys = new HashKeys(CAPACITY, view.getForwarding().hasCrc32Switch());
   }
 
-  /** Returns the frontiers for the walker of {@code laterView}, which replaces this one. */
-  @Nullable Frontiers extendFrontiers(RoutingView laterView) {
-    return frontiers != null && frontiers.extendView(laterView) ? frontiers : null;
+  /** Returns the frontiers for the walker of {@code nextView}, which replaces this one. */
+  @Nullable Frontiers passFrontiers(RoutingView nextView) {
+    return frontiers != null && frontiers.changeView(nextView) ? frontiers : null;
   }
 
   void walkPaths(FlowBatch batch, boolean isAck) {

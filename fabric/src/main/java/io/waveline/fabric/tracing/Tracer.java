@@ -28,11 +28,20 @@ public final class Tracer {
     walker = new PathWalker(view, trustedTables, bundles, cables, null);
   }
 
-  /** Continues with a view of the same routes that ends later. Bundles keep their numbers. */
-  public void extendView(RoutingView view) {
+  /**
+   * Returns whether {@link #changeView} can make this tracer equal to a new one with these
+   * arguments.
+   */
+  public boolean matchesInputs(RoutingView otherView, BitSet otherDistrustedSwitches) {
+    return view.getTopology().equals(otherView.getTopology())
+        && distrustedSwitches.equals(otherDistrustedSwitches);
+  }
+
+  /** Continues with another view of the same topology. Bundles keep their numbers. */
+  public void changeView(RoutingView view) {
     this.view = view;
     trustedTables = view.getForwarding().flatTables().makeOpaque(distrustedSwitches);
-    walker = new PathWalker(view, trustedTables, bundles, cables, walker.extendFrontiers(view));
+    walker = new PathWalker(view, trustedTables, bundles, cables, walker.passFrontiers(view));
   }
 
   /** Looks up the hosts and traces the data and ACK paths of every flow in {@code batch}. */
