@@ -27,6 +27,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Telling congestion from a fault](decisions/congestion-or-fault.md)
 - [Misses and false alarms on links between switches](decisions/core-links.md)
 - [What the fixes since d35e9d7 cost in analysis time](decisions/cost-of-fixes.md)
+- [The cost of a record, sixth round](decisions/cost-per-record.md)
 - [Estimating coverage](decisions/coverage.md)
 - [The path from UDP to the workers](decisions/data-path.md)
 - [Decoding speed](decisions/decode-speed.md)
@@ -155,6 +156,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A new disk was ready without all of its segments](bugs/catch-up-omits-substitute-copies.md)
 - [After a restore, one route change was taken for a full table](bugs/change-taken-for-table.md)
 - [A checkpoint reset forgot silent exporters and open advisories](bugs/checkpoint-reset-forgets-state.md)
+- [The class cache crashed on another processor](bugs/class-cache-on-another-processor.md)
 - [Two commands resolved a link wrongly](bugs/cli-link-lookup.md)
 - [A limit on one record's load turned congestion of fast links into alarms](bugs/clipped-record-load.md)
 - [The leader's clock hid a stall, or reported a false one](bugs/clock-offset-hides-stall.md)

@@ -39,6 +39,14 @@ All keep the digests. The times are those of the second pass of runs that shared
 On a new seed of the full fabric, the localizer took 801, 839 and 867 ms a window, against 1,063, 1,084 and 1,017 ms before these changes, in simultaneous pairs. It allocated 553 MiB instead of 743.
 The later commit also has new features. **The aim was 500 ms.** [Three analyzers with 3M links](../../docs/performance.md#a-million-hosts) went from 6.8 to 4.6 s a window, which includes gains of the workers.
 
+## Rotation
+
+A later round joined the exporters' state by merging sorted lists, and vectorized the passes over links. Two passes over the full fabric took 1,106 and 989 ms instead of 1,197 and 1,199, in one busy run each.
+Above 4,096 links, a window also derives the detectable loss of only a twelfth of the links, and repeats the tests of a link's records only when it is due or they are unusual. That part was not timed alone; diagnostics had been a fifth of the localizer.
+
+The first version of the rotation had two defects. A link kept its cause for up to a minute after only a link set could name it, so that test runs in every window again.
+Its page gave a loss that could be 110 s old as current, so the API and the console now state the age. Deriving all links in the listing window would have kept the age under a minute, but would put twelve windows' work into one.
+
 ## A thousand faults at once
 
 With 500 host, 400 rack and 100 spine faults from one instant, the localizer took 4.1 to 6.8 CPU-seconds a window, of which attribution was 76%. That part runs on all cores.

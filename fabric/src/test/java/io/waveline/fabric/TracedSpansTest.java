@@ -58,8 +58,7 @@ final class TracedSpansTest {
         RoutingView view =
             history
                 .getView(fabric.topology, Math.max(1, toMs / 8 * 8 - 4), toMs)
-                .withPredictor(
-                    new FirstMemberPredictor(fabric.random.nextLong() & fabric.random.nextLong()));
+                .withPredictor(new FirstMemberPredictor(fabric.random.nextLong()));
         reused.changeView(view);
         batch.clear();
         while (batch.size() < 30) {
