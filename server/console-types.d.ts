@@ -247,6 +247,7 @@ interface LinkStatus {
   open_advisories: AdvisoryEvent[];
   drain_reason: string;
   detectable_loss?: number;
+  detectable_loss_max_age_s?: number;
   evidence_expired: boolean;
   open_alarm?: AlarmEvent;
   routed?: boolean;

@@ -12,12 +12,15 @@ import io.waveline.window.verdict.Verdict;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes archive pages on the calling thread, so that no query occupies the compute pool. Calls
- * run one at a time, and only the most recently used pages stay in memory.
+ * Decodes archive pages on the calling thread and the common pool, so that no query occupies the
+ * compute pool. One page of routes and one of verdicts are decoded at a time, and only the most
+ * recently used pages stay in memory.
  */
 public final class ArchiveReader {
   private final Function<ContentHash, byte[]> fetchBlob;
@@ -42,16 +45,16 @@ public final class ArchiveReader {
    * Returns a verdict without its changes, sample flows and the diagnostics that affect no state.
    * For a window of a gap, it is that of the window before the gap.
    */
-  public synchronized Verdict loadVerdict(ArchivePage page, long windowStartMs) {
+  public Verdict loadVerdict(ArchivePage page, long windowStartMs) {
     return loadVerdictPage(page).decodeVerdict(windowStartMs);
   }
 
   /** Like {@link #loadVerdict}, but faster, because its link sets are empty. */
-  public synchronized Verdict loadFindings(ArchivePage page, long windowStartMs) {
+  public Verdict loadFindings(ArchivePage page, long windowStartMs) {
     return loadVerdictPage(page).decodeFindings(windowStartMs);
   }
 
-  public synchronized List<Maintenance> loadMaintenance(ArchivePage page, long windowStartMs) {
+  public List<Maintenance> loadMaintenance(ArchivePage page, long windowStartMs) {
     return loadVerdictPage(page).listMaintenance(windowStartMs);
   }
 
@@ -65,16 +68,19 @@ public final class ArchiveReader {
     LoadedRoutes routes = loaded;
     if (routes == null || !routes.page.equals(page)) {
       loaded = null;
+      byte[] routesBlob = fetchBlob.apply(page.routesHash());
+      ForkJoinTask<RoutingHistory> decoding =
+          ForkJoinPool.commonPool()
+              .submit(() -> RoutingHistory.decode(Compression.decompress(routesBlob)));
       if (routes != null && routes.page.topology().hash().equals(page.topology().hash())) {
         routes = new LoadedRoutes(page, routes.topology);
       } else {
-        history = new RoutingHistory();
+        history = RoutingHistory.createParallel();
         routes =
             new LoadedRoutes(
                 page, cachedTopology != null ? cachedTopology : loadTopology(page.topology()));
       }
-      history.copyRoutesFrom(
-          RoutingHistory.decode(Compression.decompress(fetchBlob.apply(page.routesHash()))));
+      history.copyRoutesFrom(decoding.join());
       loaded = routes;
     }
     return history.getView(
@@ -92,12 +98,14 @@ public final class ArchiveReader {
   }
 
   private VerdictPage loadVerdictPage(ArchivePage page) {
-    VerdictPage verdicts =
-        verdictPages.computeIfAbsent(
-            page.verdictsHash(), hash -> new VerdictPage(fetchBlob.apply(hash)));
-    if (verdictPages.size() > 2) {
-      verdictPages.pollFirstEntry();
+    synchronized (verdictPages) {
+      VerdictPage verdicts =
+          verdictPages.computeIfAbsent(
+              page.verdictsHash(), hash -> new VerdictPage(fetchBlob.apply(hash)));
+      if (verdictPages.size() > 2) {
+        verdictPages.pollFirstEntry();
+      }
+      return verdicts;
     }
-    return verdicts;
   }
 }

@@ -34,6 +34,7 @@ public final class RoutingHistory {
   private long maxHeapBytes;
   private long retainedFromMs = Long.MIN_VALUE;
   private @Nullable ViewCompiler compiler;
+  private boolean isParallel;
 
   /** The routes of one device. The compiler reads them without a lookup by name. */
   static final class RouteSlot {
@@ -50,6 +51,13 @@ public final class RoutingHistory {
       unknownSpans = replacement.apply(unknownSpans);
       verifiedSpans = replacement.apply(verifiedSpans);
     }
+  }
+
+  /** Returns an empty history that compiles each topology's first view on the common pool. */
+  public static RoutingHistory createParallel() {
+    RoutingHistory history = new RoutingHistory();
+    history.isParallel = true;
+    return history;
   }
 
   public static RoutingHistory decode(byte[] encoded) {
@@ -323,7 +331,7 @@ public final class RoutingHistory {
               .formatted(fromMs, toMs, retainedFromMs, getWatermarkMs()));
     }
     if (compiler == null || !compiler.getTopology().equals(topology)) {
-      compiler = new ViewCompiler(topology, this::getSlot, this::findUnknownSpans);
+      compiler = new ViewCompiler(topology, this::getSlot, this::findUnknownSpans, isParallel);
     }
     return compiler.compileView(fromMs, toMs);
   }

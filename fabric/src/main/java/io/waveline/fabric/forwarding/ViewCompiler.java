@@ -9,10 +9,11 @@ import io.waveline.fabric.forwarding.DestinationClasses.Range;
 import io.waveline.fabric.forwarding.RoutingHistory.RouteSlot;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Compiles views for one topology, and keeps each switch's table from one view to the next. What it
@@ -27,8 +28,9 @@ final class ViewCompiler {
   private final String[] regions;
   private final CompiledSwitch[] switches;
   private final boolean hasCrc32Switch;
+  private final boolean isParallel;
   private final MemberSet[] lagMembers;
-  private final Map<Prefix, Range> rangeByPrefix = new HashMap<>();
+  private final Map<Prefix, Range> rangeByPrefix = new ConcurrentHashMap<>();
   private DestinationClasses classes;
   private FlatTablesBuilder flatBuilder;
 
@@ -55,7 +57,9 @@ final class ViewCompiler {
   ViewCompiler(
       Topology topology,
       Function<String, RouteSlot> getSlot,
-      BiFunction<RouteSlot, String, TimeSpans> findUnknownSpans) {
+      BiFunction<RouteSlot, String, TimeSpans> findUnknownSpans,
+      boolean isParallel) {
+    this.isParallel = isParallel;
     this.topology = topology;
     this.findUnknownSpans = findUnknownSpans;
     regions = new String[topology.getSwitchCount()];
@@ -116,28 +120,31 @@ final class ViewCompiler {
 
   /** Returns false if a prefix divides a destination class. */
   private boolean updateTables(long fromMs, long toMs) {
-    for (int device = 0; device < switches.length; device++) {
-      CompiledSwitch compiled = switches[device];
-      DeviceHistory routes = compiled.slot.routes;
-      long fromVersion = routes.findVersion(fromMs);
-      long toVersion = routes.findVersion(toMs);
-      TimeSpans unknownSpans =
-          findUnknownSpans.apply(compiled.slot, regions[device]).slice(fromMs, toMs);
-      long unknownSpansDigest = unknownSpans.mixIntoDigest(0);
-      if (!routes.equals(compiled.routes)
-          || unknownSpansDigest != compiled.unknownSpansDigest
-          || fromVersion != compiled.fromVersion
-          || toVersion != compiled.toVersion) {
-        compiled.routes = routes;
-        compiled.unknownSpansDigest = unknownSpansDigest;
-        compiled.fromVersion = fromVersion;
-        compiled.toVersion = toVersion;
-        if (!updateTable(device, routes.sliceRoutes(fromMs, toMs), unknownSpans)) {
-          return false;
-        }
-      }
+    IntStream devices = IntStream.range(0, switches.length);
+    // Until the flat tables are filled, switches share only the ranges.
+    return (isParallel && maxFlatSizeBytes == 0 ? devices.parallel() : devices)
+        .allMatch(device -> updateSwitch(device, fromMs, toMs));
+  }
+
+  private boolean updateSwitch(int device, long fromMs, long toMs) {
+    CompiledSwitch compiled = switches[device];
+    DeviceHistory routes = compiled.slot.routes;
+    long fromVersion = routes.findVersion(fromMs);
+    long toVersion = routes.findVersion(toMs);
+    TimeSpans unknownSpans =
+        findUnknownSpans.apply(compiled.slot, regions[device]).slice(fromMs, toMs);
+    long unknownSpansDigest = unknownSpans.mixIntoDigest(0);
+    if (routes.equals(compiled.routes)
+        && unknownSpansDigest == compiled.unknownSpansDigest
+        && fromVersion == compiled.fromVersion
+        && toVersion == compiled.toVersion) {
+      return true;
     }
-    return true;
+    compiled.routes = routes;
+    compiled.unknownSpansDigest = unknownSpansDigest;
+    compiled.fromVersion = fromVersion;
+    compiled.toVersion = toVersion;
+    return updateTable(device, routes.sliceRoutes(fromMs, toMs), unknownSpans);
   }
 
   private boolean updateTable(int device, DeviceRoutes visibleRoutes, TimeSpans unknownSpans) {
@@ -161,7 +168,7 @@ final class ViewCompiler {
   }
 
   private Range findRange(Prefix prefix) {
-    if (rangeByPrefix.size() == MAX_CACHED_RANGE_COUNT) {
+    if (rangeByPrefix.size() >= MAX_CACHED_RANGE_COUNT) {
       rangeByPrefix.clear();
     }
     return rangeByPrefix.computeIfAbsent(prefix, classes::findRange);

@@ -18,6 +18,8 @@ import io.waveline.window.verdict.WindowLine;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,12 @@ public record FabricSnapshot(
 
   private static FabricSnapshot loadDetails(NodeAccess node, Published published) {
     List<PublishedWindow> windows = published.windows;
+    // Archived routes take longer to decode than all the rest.
+    CompletableFuture<RoutingView> routes =
+        windows.isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : CompletableFuture.supplyAsync(
+                () -> windows.getFirst().loadRoutes(node), Thread::startVirtualThread);
     return new FabricSnapshot(
         published.openAlarms,
         published.mutedAlarms,
@@ -83,8 +91,16 @@ public record FabricSnapshot(
             .flatMap(window -> window.loadLongerFindings(node).stream())
             .toList(),
         windows.isEmpty() ? null : windows.getFirst().loadVerdict(node),
-        windows.isEmpty() ? null : windows.getFirst().loadRoutes(node),
+        awaitRoutes(routes),
         published.outages.stream().findFirst().orElse(null));
+  }
+
+  private static RoutingView awaitRoutes(CompletableFuture<RoutingView> routes) {
+    try {
+      return routes.join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+    }
   }
 
   private static Published readState(ClusterState state, PublicationTracker publication) {
