@@ -4,6 +4,7 @@ import io.waveline.common.Windows;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.FlowMessage;
+import io.waveline.flow.FlowRecord;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.admission.AdmissionSink;
 import io.waveline.flow.admission.CaptureFeed;
@@ -21,7 +22,10 @@ import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.security.Credentials;
 import io.waveline.runtime.system.SystemRuntime;
 import io.waveline.simulator.Partition;
+import io.waveline.simulator.RecordObserver;
 import io.waveline.simulator.Simulation;
+import io.waveline.simulator.traffic.Flow;
+import io.waveline.simulator.traffic.Slice;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,15 +62,28 @@ final class LoadPartition implements AutoCloseable, AdmissionSink, SenderListene
                 partition,
                 simulation.getStartMs(),
                 simulation.getEndMs(),
-                (_, _, _, exportTimeUs, isDelivered) ->
-                    counts[(int) ((exportTimeUs / 1000 - firstWindowMs) / Windows.LENGTH_MS)] +=
-                        isDelivered ? 1 : 0),
+                createCounter(counts, firstWindowMs)),
             lookaheadBytes,
             recorder::recordSendTime);
     runtime = new SystemRuntime("bench", 1, credentials);
     sender = new BlockingSender(runtime.getLoop(), runtime.getNetwork(), seeds, bufferBytes, this);
     routes = partition.index() == 0 ? new ScenarioRoutes(simulation.createRouteFeed()) : null;
     tableTimeMs = firstWindowMs;
+  }
+
+  /** A record counts in the window of its datagram, which an exporter can send a second later. */
+  private static RecordObserver createCounter(long[] counts, long firstWindowMs) {
+    return new RecordObserver() {
+      @Override
+      public void observeRecord(
+          Flow flow, Slice slice, FlowRecord record, long exportTimeUs, boolean isDelivered) {}
+
+      @Override
+      public void observeDatagram(long exportTimeUs, int recordCount, boolean isDelivered) {
+        counts[(int) ((exportTimeUs / 1000 - firstWindowMs) / Windows.LENGTH_MS)] +=
+            isDelivered ? recordCount : 0;
+      }
+    };
   }
 
   GeneratedSource getSource() {

@@ -42,4 +42,17 @@ class BenchCommandTest {
         .asString()
         .contains("wrong record count");
   }
+
+  @Test
+  @Timeout(120)
+  void expectsEachRecordInTheWindowOfItsDatagram() {
+    String arguments =
+        "bench wavecrest --seed 17000001 --nodes 1 --threads 1 --speed 0 --set duration_s=15"
+            + " --set events=[] --set fabric.pods_per_region=2 --set fabric.racks_per_pod=8"
+            + " --set fabric.cabling.rack_switches=2";
+    StringWriter output = new StringWriter();
+    int status =
+        Waveline.createCommandLine().setOut(new PrintWriter(output)).execute(arguments.split(" "));
+    assertThat(status).as("%s", output).isZero();
+  }
 }
