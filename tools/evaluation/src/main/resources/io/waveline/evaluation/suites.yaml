@@ -409,6 +409,25 @@ suites:
           start_s: 90
           every_s: 4
 
+  # Three events of each kind in the simulator's held-out-operations.yaml, among 30 everyday ones.
+  held-out:
+    held-out-kinds:
+      extends: cloud
+      duration_s: 900
+      fabric: {pods_per_region: 4, racks_per_pod: {integer: [7, 10]}, hosts_per_rack: {integer: [8, 12]}}
+      events:
+        - {type: operations, repeat: 30, every_s: 18}
+        - {type: pause_frames, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: mtu_misconfiguration, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: in_service_upgrade, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: metering_overload, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: broadcast_storm, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: microbursts, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: priority_starvation, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: transmit_queue_hang, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: transit_degradation, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: offload_regression, repeat: 3, start_s: {uniform: [180, 720]}}
+
   coverage:
     datagram-loss:
       events:

@@ -7,6 +7,7 @@ import io.waveline.flow.encoding.ExportEncoder;
 import io.waveline.flow.encoding.ExportFormat;
 import io.waveline.simulator.scenario.ExportSpec;
 import io.waveline.simulator.scenario.SeededRandom;
+import io.waveline.simulator.traffic.MeteringLoss;
 import java.util.List;
 
 /** One switch's export process: its clock, its encoder and the fate of its datagrams. */
@@ -23,6 +24,7 @@ final class Exporter {
   private final DatagramQueue queue;
   private final RecordObserver observer;
   private final List<Timeline.Outage> outages;
+  private final List<MeteringLoss> meteringLosses;
   private final SeededRandom random;
   private long nowUs;
   private long nextTemplateUs = Long.MIN_VALUE;
@@ -48,6 +50,10 @@ final class Exporter {
         simulation.timeline.outages.stream()
             .filter(outage -> outage.exporters().get(switchIndex))
             .toList();
+    meteringLosses =
+        simulation.timeline.disturbances.meteringLosses.stream()
+            .filter(loss -> loss.switchIndex() == switchIndex)
+            .toList();
     export = new SwitchExport(spec.drawVariants(simulation.getScenario().seed(), switchIndex));
     encoder =
         ExportEncoder.create(
@@ -59,6 +65,18 @@ final class Exporter {
     encoder.setSequence(random.nextLong());
     encoder.setBootTimeMs(
         simulation.getStartMs() - 3_600_000 - random.nextIndex(Integer.MAX_VALUE));
+  }
+
+  /** Applies the metering losses to {@code record}, and returns whether any packet was counted. */
+  boolean meterRecord(FlowRecord record, long flowId) {
+    for (int index = 0; index < meteringLosses.size(); index++) {
+      MeteringLoss loss = meteringLosses.get(index);
+      if (loss.interval().isActive(record.startUs - clockOffsetUs)
+          && !loss.thinRecord(record, flowId)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Adds {@code record} at true time {@code timeUs}, and returns whether it will be delivered. */

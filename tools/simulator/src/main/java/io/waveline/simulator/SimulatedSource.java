@@ -235,6 +235,9 @@ final class SimulatedSource implements DatagramSource {
     record.packets = slice.packets;
     record.startUs = slice.startUs + exporter.clockOffsetUs;
     record.endUs = slice.endUs + exporter.clockOffsetUs;
+    if (!exporter.meterRecord(record, flow.id)) {
+      return;
+    }
     if (network.spec.vxlan()) {
       setTunnelFields(network.getSwitch(network.getSourceSwitch(egressLink)), slice);
     }

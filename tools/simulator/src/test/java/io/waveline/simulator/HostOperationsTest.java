@@ -1,9 +1,22 @@
 package io.waveline.simulator;
 
+import static io.waveline.simulator.PairedCaptures.HAS_SYN;
+import static io.waveline.simulator.PairedCaptures.HEALTHY;
+import static io.waveline.simulator.PairedCaptures.HOST;
+import static io.waveline.simulator.PairedCaptures.IS_DATA;
+import static io.waveline.simulator.PairedCaptures.IS_INBOUND;
+import static io.waveline.simulator.PairedCaptures.IS_OUTBOUND;
+import static io.waveline.simulator.PairedCaptures.IS_RESPONSE;
+import static io.waveline.simulator.PairedCaptures.IS_TO_SERVER;
+import static io.waveline.simulator.PairedCaptures.assertUnchanged;
+import static io.waveline.simulator.PairedCaptures.captureEvent;
+import static io.waveline.simulator.PairedCaptures.findChanges;
+import static io.waveline.simulator.PairedCaptures.getRack;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.waveline.simulator.Capture.Entry;
+import io.waveline.simulator.PairedCaptures.Change;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -12,39 +25,14 @@ import org.junit.jupiter.api.Test;
 
 /** Signatures of events in a host, against the same run without them. The target is host 5. */
 class HostOperationsTest {
-  private static final int HOST = 5;
   private static final int SYN_ACK = 0x12;
-  private static final Capture HEALTHY = captureEvents("");
-  private static final Predicate<Entry> IS_INBOUND = entry -> entry.receiver() == HOST;
-  private static final Predicate<Entry> IS_OUTBOUND = entry -> entry.sender() == HOST;
-  private static final Predicate<Entry> IS_DATA = entry -> !entry.isAckOnly();
-  private static final Predicate<Entry> IS_TO_SERVER =
-      IS_INBOUND.and(entry -> entry.destinationPort() == 80);
-  private static final Predicate<Entry> IS_RESPONSE =
-      IS_DATA.and(entry -> entry.sourcePort() == 80);
-  private static final Predicate<Entry> HAS_SYN = entry -> (entry.tcpFlags() & Capture.SYN) != 0;
-
-  /** One direction of a connection, without and with the event. */
-  private record Change(Entry before, Entry after) {
-    double getDelayS() {
-      return after.durationS() - before.durationS();
-    }
-
-    long getAddedPackets() {
-      return after.packets() - before.packets();
-    }
-
-    boolean isUnchanged() {
-      return Math.abs(getDelayS()) < 1e-5 && getAddedPackets() == 0;
-    }
-  }
 
   @Test
   void fullConntrackTableDelaysHandshakesByTheSynBackoff() {
     Capture capture = captureEvent("conntrack_exhaustion, drop_rate: 0.3");
 
     assertThat(findChanges(capture, IS_TO_SERVER.and(HAS_SYN)))
-        .filteredOn(change -> change.after.tcpFlags() != Capture.SYN)
+        .filteredOn(change -> change.after().tcpFlags() != Capture.SYN)
         .allSatisfy(
             change ->
                 assertThat(change.getDelayS())
@@ -77,7 +65,7 @@ class HostOperationsTest {
     List<Long> blockedFlowIds =
         findChanges(capture, IS_TO_SERVER).stream()
             .filter(change -> change.getDelayS() > 1)
-            .map(change -> change.after.flowId())
+            .map(change -> change.after().flowId())
             .toList();
     assertThat(blockedFlowIds).hasSizeGreaterThan(10);
     assertThat(capture.selectEntries(0, 40, IS_OUTBOUND))
@@ -92,7 +80,7 @@ class HostOperationsTest {
 
     assertThat(findChanges(capture, IS_INBOUND.and(IS_DATA).and(entry -> entry.packets() < 100)))
         .allMatch(change -> change.getAddedPackets() == 0)
-        .anyMatch(change -> change.getDelayS() > 2 * change.before.durationS());
+        .anyMatch(change -> change.getDelayS() > 2 * change.before().durationS());
     assertUnchanged(capture, IS_OUTBOUND.and(IS_DATA));
   }
 
@@ -136,8 +124,8 @@ class HostOperationsTest {
     Capture capture = captureEvent("load_shedding, error_share: 1");
 
     assertThat(findChanges(capture, IS_OUTBOUND.and(IS_RESPONSE).and(HAS_SYN.negate())))
-        .allMatch(change -> change.after.packets() == 1)
-        .anyMatch(change -> change.before.packets() > 10);
+        .allMatch(change -> change.after().packets() == 1)
+        .anyMatch(change -> change.before().packets() > 10);
     assertUnchanged(capture, IS_INBOUND.and(IS_DATA));
   }
 
@@ -186,57 +174,5 @@ class HostOperationsTest {
         .filteredOn(change -> !change.isUnchanged())
         .hasSizeBetween(changes.size() / 8, changes.size() * 3 / 8)
         .allMatch(change -> change.getDelayS() > 0.03);
-  }
-
-  private static void assertUnchanged(Capture capture, Predicate<Entry> predicate) {
-    assertThat(findChanges(capture, predicate)).allMatch(Change::isUnchanged);
-  }
-
-  /**
-   * Pairs the healthy run's short records that match {@code predicate} with those of {@code
-   * capture}.
-   */
-  private static List<Change> findChanges(Capture capture, Predicate<Entry> predicate) {
-    Map<Long, Entry> firstEntries =
-        capture.entries().stream()
-            .collect(
-                Collectors.toMap(HostOperationsTest::getKey, entry -> entry, (first, _) -> first));
-    List<Change> changes =
-        HEALTHY.selectEntries(10.5, 25, predicate.and(entry -> entry.durationS() < 0.5)).stream()
-            .map(entry -> new Change(entry, firstEntries.get(getKey(entry))))
-            .toList();
-    assertThat(changes).hasSizeGreaterThan(10);
-    return changes;
-  }
-
-  private static long getKey(Entry entry) {
-    return entry.isAckOnly() ? ~entry.flowId() : entry.flowId();
-  }
-
-  private static int getRack(int host) {
-    return HEALTHY.simulation().getNetwork().getRack(host);
-  }
-
-  private static Capture captureEvent(String typeAndKeys) {
-    return captureEvents(
-        "{start_s: 10, duration_s: 20, target: {link: L5}, type: %s}".formatted(typeAndKeys));
-  }
-
-  private static Capture captureEvents(String events) {
-    return Capture.create(
-        "",
-        """
-        duration_s: 40
-        fabric: {regions: 2, pods_per_region: 2, region_latency_ms: 5}
-        traffic:
-          host_skew: 0
-          connect_timeout_s: 7
-          host_pause_probability: 0
-          background_loss_rate: 0
-          services:
-            - {port: 80, host_fraction: 1, reuse_fraction: 0.5, response_fraction: 0.5, median_bytes: 1.0e+5, max_bytes: 2.0e+6, paced_fraction: 0, slow_flow_fraction: 0}
-        events: [%s]
-        """
-            .formatted(events));
   }
 }

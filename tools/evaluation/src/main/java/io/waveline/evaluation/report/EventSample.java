@@ -38,7 +38,7 @@ final class EventSample {
   }
 
   static int getWeeklyCount(String kind) {
-    OperationCatalog.Kind entry = OperationCatalog.BUILT_IN.kinds().get(kind);
+    OperationCatalog.Kind entry = OperationCatalog.ALL.kinds().get(kind);
     return entry == null ? 0 : entry.weeklyCount();
   }
 

@@ -185,7 +185,7 @@ final class EventTables {
   }
 
   private static boolean isAmbiguous(String kind) {
-    OperationCatalog.Kind entry = CATALOG.get(kind);
+    OperationCatalog.Kind entry = OperationCatalog.ALL.kinds().get(kind);
     return entry != null && entry.ambiguous();
   }
 }

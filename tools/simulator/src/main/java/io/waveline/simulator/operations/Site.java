@@ -157,6 +157,18 @@ public record Site(
             cable -> disturbances.addLoad(eventIndex, cable, span, network.getShare(cable) * rate));
   }
 
+  /** Returns a condition of this event for all flows of the services in {@code serviceMask}. */
+  Condition createCondition(
+      Interval span, double lossRate, double delayMs, double flowMbps, long serviceMask) {
+    return new Condition(
+        span, ~eventIndex, lossRate, 1000 * delayMs, flowMbps / 8, 1, 1, serviceMask);
+  }
+
+  /** Records that the event affects the records of {@code affectedLink}. */
+  void addFootprint(int affectedLink) {
+    disturbances.footprints.add(new Footprint(eventIndex, affectedLink, interval));
+  }
+
   /** Adds {@code condition} to all cables of a logical link. */
   void addCondition(int directedLink, Condition condition) {
     network.listCables(directedLink).forEach(cable -> disturbances.addCondition(cable, condition));

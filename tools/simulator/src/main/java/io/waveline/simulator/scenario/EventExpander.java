@@ -27,7 +27,7 @@ final class EventExpander {
 
   private static final List<String> COMMON_KEYS =
       List.of("start_s", "duration_s", "label", "target");
-  private static final OperationCatalog CATALOG = OperationCatalog.BUILT_IN;
+  private static final OperationCatalog CATALOG = OperationCatalog.ALL;
   private static final ObjectMapper MAPPER =
       Yaml.MAPPER.rebuild().registerSubtypes(CATALOG.loadEffectTypes()).build();
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.waveline.common.Yaml;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,9 +19,12 @@ import tools.jackson.databind.node.ObjectNode;
  * @param kinds by event type, in the order of the file
  */
 public record OperationCatalog(Map<String, Kind> kinds) {
-  public static final OperationCatalog BUILT_IN =
-      Yaml.parse(
-          "operations.yaml", ScenarioTrees.readResource("operations"), OperationCatalog.class);
+  public static final OperationCatalog BUILT_IN = loadCatalog("operations");
+
+  /** The kinds that the detector was not tuned on. They are drawn only where a case names them. */
+  public static final OperationCatalog HELD_OUT = loadCatalog("held-out-operations");
+
+  public static final OperationCatalog ALL = mergeCatalogs(BUILT_IN, HELD_OUT);
 
   /**
    * One kind of event.
@@ -43,9 +47,19 @@ public record OperationCatalog(Map<String, Kind> kinds) {
     UNIFORM
   }
 
-  /** Draws one of {@code types}, or of all kinds if the list is empty. */
+  private static OperationCatalog loadCatalog(String name) {
+    return Yaml.parse(name + ".yaml", ScenarioTrees.readResource(name), OperationCatalog.class);
+  }
+
+  private static OperationCatalog mergeCatalogs(OperationCatalog first, OperationCatalog second) {
+    Map<String, Kind> kinds = new LinkedHashMap<>(first.kinds);
+    kinds.putAll(second.kinds);
+    return new OperationCatalog(kinds);
+  }
+
+  /** Draws one of {@code types}, or of the kinds of {@link #BUILT_IN} if the list is empty. */
   String drawType(List<String> types, Mix mix, SeededRandom random) {
-    List<String> candidates = types.isEmpty() ? List.copyOf(kinds.keySet()) : types;
+    List<String> candidates = types.isEmpty() ? List.copyOf(BUILT_IN.kinds.keySet()) : types;
     int[] weights =
         candidates.stream()
             .mapToInt(type -> mix == Mix.UNIFORM ? 1 : getKind(type).weeklyCount)

@@ -57,6 +57,14 @@ public sealed interface HostRule {
   record ConnectionDelay(Interval interval, boolean includesClients, double medianUs, double sigma)
       implements HostRule {}
 
+  /** A new connection on which the host sends over {@code maxPayloadBytes} first stalls. */
+  record SegmentLimit(Interval interval, double maxPayloadBytes, double stallUs)
+      implements HostRule {}
+
+  /** A {@code share} of the outside clients behind the host has this round trip and window. */
+  record OutsidePath(Interval interval, double share, double roundTripUs, double windowBytes)
+      implements HostRule {}
+
   /** A {@code share} of the services' responses is a short error, sent after {@code timeoutUs}. */
   record ErrorResponses(Interval interval, long serviceMask, double share, double timeoutUs)
       implements HostRule {}

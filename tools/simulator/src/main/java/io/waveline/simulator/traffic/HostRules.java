@@ -134,6 +134,26 @@ public final class HostRules {
             flow.isServiceSlow = true;
           }
         }
+        case HostRule.SegmentLimit limit -> {
+          if (isActive
+              && usesTcp
+              && host == flow.source
+              && flow.isNewConnection
+              && flow.bytes > limit.maxPayloadBytes()) {
+            flow.waitUs += limit.stallUs();
+            flow.isServiceSlow = true;
+          }
+        }
+        case HostRule.OutsidePath path -> {
+          if (isActive
+              && !isServer
+              && flow.outsideClient != null
+              && createRandom(flow, rule).nextDouble() < path.share()) {
+            flow.roundTripUs = Math.max(flow.roundTripUs, path.roundTripUs());
+            flow.rate = Math.min(flow.rate, path.windowBytes() / flow.roundTripUs);
+            flow.isServiceSlow = true;
+          }
+        }
         case HostRule.ErrorResponses errors -> {
           if (isActive
               && isServer

@@ -152,6 +152,14 @@ public final class TrafficModel {
         .toArray();
   }
 
+  /** Returns the mask of the services whose packets have {@code classOfService}. */
+  public long createClassMask(int classOfService) {
+    return IntStream.range(0, servers.size())
+        .filter(index -> getService(index).classOfService() == classOfService)
+        .mapToLong(ServiceMasks::createMask)
+        .reduce(0, (left, right) -> left | right);
+  }
+
   /** Returns the additional transfers of a surge: many more flows that add few bytes. */
   List<Population> createSurge(Effect.Surge surge, long startUs, long endUs) {
     double transferShare =
