@@ -11,7 +11,6 @@ import io.waveline.window.drain.DrainObservation.Safety;
 import io.waveline.window.drain.DrainObservation.Service;
 import io.waveline.window.drain.DrainQuery;
 import io.waveline.window.drain.DrainTraffic;
-import io.waveline.window.verdict.LinkExplanation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
@@ -111,12 +110,15 @@ final class DrainObserver {
 
   private Safety assessSafety(int link, ReservedLinks reservedLinks) {
     DrainSafety.Advice advice = reservedLinks.assessDrain(link);
-    return findPublishedObjection(topology.getLinkId(link))
-        .filter(_ -> advice.isSafe())
-        .map(reason -> new Safety(false, reason))
-        .orElse(
-            new Safety(
-                advice.isSafe(), advice.reason(), annotator.getLoads().isKnown().test(link)));
+    if (advice.isSafe()
+        && annotator.isNamed(link)
+        && observation.isRouted(link)
+        && lifecycle.isPositionUnverified(link)) {
+      return new Safety(
+          false,
+          "The fault may be on a parallel link. Check the order of next hops, and set ecmp_verified.");
+    }
+    return new Safety(advice.isSafe(), advice.reason(), annotator.getLoads().isKnown().test(link));
   }
 
   private boolean isUnavailable(int link) {
@@ -124,13 +126,6 @@ final class DrainObserver {
         || !routing.isRouted(2 * link)
         || !routing.isRouted(2 * link + 1)
         || (topology.isRedundantLink(link) && observeCable(link) == Service.OUT_OF_SERVICE);
-  }
-
-  private Optional<String> findPublishedObjection(String linkId) {
-    return detection.details().links().stream()
-        .filter(link -> link.link().equals(linkId) && Boolean.FALSE.equals(link.safeToDrain()))
-        .findFirst()
-        .map(LinkExplanation::drainReason);
   }
 
   private boolean isFaultConfirmed(String linkId) {

@@ -57,13 +57,10 @@ final class ReservedLinks {
                     loads.isKnown(),
                     links::get));
     if (!advice.isSafe()) {
+      boolean isSafeAlone =
+          !links.isEmpty() && new DrainSafety(routing, link, isImpaired).assessLoad(loads).isSafe();
       return new DrainSafety.Advice(
-          false,
-          advice.reason()
-              + (links.isEmpty()
-                      || !new DrainSafety(routing, link, isImpaired).assessLoad(loads).isSafe()
-                  ? ""
-                  : " The open drains are counted."));
+          false, advice.reason() + (isSafeAlone ? " The open drains are counted." : ""));
     }
     return UpDownPaths.describeLostPath(routing, link, isUnavailable)
         .map(reason -> new DrainSafety.Advice(false, reason))

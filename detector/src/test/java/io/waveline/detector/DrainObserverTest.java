@@ -116,6 +116,20 @@ final class DrainObserverTest {
   }
 
   @Test
+  void refusesALinkWhoseAlarmMayBelongToAParallelOne() {
+    TestFabric fabric = new TestFabric();
+    fabric.reportsInterfaces = false;
+    Consumer<TestFabric.Flow> fault = TestFabric.slowLink(LINK);
+    startFabric(fabric).runWindows(6, fault);
+    DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
+
+    fabric.runWindows(1, fault);
+
+    assertThat(drain.getState()).isEqualTo(State.REFUSED);
+    assertThat(drain.toDrain().detail()).contains("may be on a parallel link");
+  }
+
+  @Test
   void followsTheCableThroughChangesOfTheInventory() {
     TestFabric fabric = startFabric();
     DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
@@ -176,7 +190,10 @@ final class DrainObserverTest {
   }
 
   private TestFabric startFabric() {
-    TestFabric fabric = new TestFabric();
+    return startFabric(new TestFabric());
+  }
+
+  private TestFabric startFabric(TestFabric fabric) {
     fabric.workerCount = 2;
     fabric.streamedWindows.stepListener = this::advanceDrains;
     return fabric.runWindows(HEALTHY_WINDOW_COUNT, TestFabric.HEALTHY);
