@@ -54,8 +54,20 @@ They overlap, so removing one at a time understates them, and a check that preve
 
 ## What we could not win back
 
-Nearly all lost alarms are reduced rates and loss below 0.8% in one direction, in runs that have no congestion to learn queues from. We compared their fits with those of the bulk copies:
+Nearly all lost alarms are reduced rates and loss below 0.8% in one direction. We guessed that this was an artifact of runs that have no congestion to learn queues from, and added
+`faults-after-congestion`. The guess was half wrong: with known queues, 10 of 12 reduced rates alarmed, but only 8 of 17 losses, because shallow queues drop packets without a delay.
+In all, 52 of 64 faults between switches got an alarm. We compared their fits with those of the bulk copies:
 
 - The delay, the ceiling, their ratio and the timeouts all overlap. Eight lossy flows in a deep buffer fit a ceiling of 1/2,000 of the speed.
 - A lower threshold for both directions, 5 nats instead of 10, gains 3 alarms. One fit in 150 reaches that by chance, so we kept 10.
 - A lossless delay on a host link gives 9 true alarms and the 2 false ones that remain before queues are known. A fabric is in that state once, so we kept it.
+
+## Causes and refits
+
+A replay cannot remove a cause, because the windows that it blocks are not recorded. In 21 runs of `week`, 8 of `all-kinds` and 8 of `faults-on-operations`, we instead counted the episodes in which each cause was the only one that kept the fault from winning.
+
+- Unsampled load on a host link, congestion and unexported load decided hundreds each. The two filters, slow services, colliding flows, repeated pauses, the host itself and a connection's wait decided dozens. Most others decided under ten.
+- A CPU quota, a new workload, a cause in one kind of connection, congestion in the other direction, and three causes of the counts never decided alone.
+- The refit without a service won a dozen times, and the one without failed attempts twice. Those beside a full direction and beside a surge never changed a result.
+
+We deleted none. The runs are an eighth of a week, so a count of zero still allows 24 a week, and some of these causes exist to withhold advisories.
