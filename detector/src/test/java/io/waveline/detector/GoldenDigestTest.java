@@ -33,7 +33,9 @@ class GoldenDigestTest {
           9,
           "cbcf109aeb70fdf1c0201ea5b92a620c",
           10,
-          "2953bb894f8f8f50d8c0f2e7c025da67");
+          "2953bb894f8f8f50d8c0f2e7c025da67",
+          11,
+          "60f71cdde644f8d7176198425ee20783");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
