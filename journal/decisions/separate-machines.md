@@ -136,3 +136,17 @@ The first try was lost to [a crash on other processors](../bugs/class-cache-on-a
 
 An owner had one worker because a second one required 96 bytes of input for each link, but the summary was only 5% of the worker's time. Owners now also add a worker for each 1.5 s of measured work.
 The question stands, since no window overlapped another. The next run has three analyzers of 8 cores, as the sizing table advises, and its faults begin after 200 s.
+
+## 200 and 1,000 analyzers
+
+200 processes on three cores of one machine, with the `tiny` fabric and heaps of 256 MiB, were ready after 187 s and used 0.8% of a core each when idle. With the leader and 98 others suspended at the onset of a fault,
+the next window came after 21 s and the alarm after 28 s. After they resumed, all 200 had equal digests (seed 7500005).
+
+**Question.** The tree, the early counts and the checkpoint's fragments have changed since the first release. Do 1,000 analyzers still publish the full fabric at 4M records/s, and fail over with 492 cut off?
+They need about 1.5 GiB each with that topology, or twelve times one machine's memory. The control log and the tree depend on the number of processes and not of machines, so twelve share each of
+84 machines of 8 cores. That takes a quarter of the machine time of 1,000 machines, which are slow to start. One run of 220 s.
+
+## From 8 to 64 analyzers
+
+**Question.** Does the highest rate grow with at least 80% efficiency from 8 to 64 analyzers of 2 cores? The larger cluster alone has four times one machine's cores, and its generators five times.
+Each size gets one unpaced run of 30 windows with 7.5M records for each analyzer, from 3 and 20 machines of 8 cores.
