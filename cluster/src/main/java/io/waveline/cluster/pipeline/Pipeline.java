@@ -181,6 +181,9 @@ public final class Pipeline {
     // Before any change of attempt: a commit of the old one is still answered from memory.
     owner.releaseCommittedWindows();
     if (state.getNextWindowStartMs() != lastNextWindowMs) {
+      if (lastNextWindowMs == ClusterState.NO_WINDOW) {
+        watchdog.discardWait();
+      }
       lastNextWindowMs = state.getNextWindowStartMs();
       attemptsSinceCommit = 0;
       watchdog.recordCommit();

@@ -46,6 +46,14 @@ public final class LocalizerWatchdog {
         || waitMs >= timeoutMs + INITIAL_TIMEOUT_MS * attemptsSinceCommit / 2;
   }
 
+  /**
+   * Call it when the cluster's first window is committed. That step compiles the routes and the
+   * code, so its time does not predict the next one's.
+   */
+  public void discardWait() {
+    waitMs = 0;
+  }
+
   public void recordCommit() {
     attemptsSinceCommit = 0;
     if (!isExpired()) {

@@ -190,6 +190,11 @@ public final class TreeNode {
       }
       case PARTIAL_COUNTS -> analyses.takePartialSummary(request.windowStartMs(), onResult);
       case FREEZE -> {
+        if (frozenWindows.isEmpty() && services.state().getLastWindow() == null) {
+          // No model precedes the first query, which waits for the localizer's own route tables.
+          services.loadAttemptContext(
+              attempt, request.windowStartMs(), NodeServices.ALL_ROUTES, _ -> {});
+        }
         frozenWindows.add(request.windowStartMs());
         owner.freezeWindow(
             attempt,

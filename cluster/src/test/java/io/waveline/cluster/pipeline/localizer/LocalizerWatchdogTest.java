@@ -8,6 +8,18 @@ class LocalizerWatchdogTest {
   private static final long CHECKPOINT_BYTES = 20 << 20;
 
   @Test
+  void timeOfTheClustersFirstWindowDoesNotCountAgainstLaterOnes() {
+    LocalizerWatchdog watchdog = new LocalizerWatchdog();
+    watchdog.addWait(19_000);
+    watchdog.discardWait();
+    watchdog.recordCommit();
+    watchdog.addWait(19_000);
+    assertThat(watchdog.isExpired()).isFalse();
+    watchdog.addWait(1_000);
+    assertThat(watchdog.isExpired()).isTrue();
+  }
+
+  @Test
   void expiresAfterALastingSlowdownButNotAfterWarmUpOrPauses() {
     LocalizerWatchdog watchdog = new LocalizerWatchdog();
     watchdog.recordPreparation(0, 900);
