@@ -189,6 +189,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [`doctor --relay` passed a relay that had stopped working](bugs/doctor-passes-failed-relay.md)
 - [After a restore, a rack's last uplink was safe to drain](bugs/drain-advice-on-unknown-routes.md)
 - [The only next hop of a default route was safe to drain](bugs/drain-cuts-outside-route.md)
+- [FPM listed next hops in another order than the kernel](bugs/fpm-inline-order.md)
 - [drain-far-end: a drain was called safe although it filled the links at the other end](bugs/drain-far-end.md)
 - [W68: a drain filled the remaining uplink, which got an alarm](bugs/drain-fills-sibling.md)
 - [detector E1: overstated speeds turned congestion into alarms](bugs/e01-overstated-speeds.md)

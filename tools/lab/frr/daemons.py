@@ -59,7 +59,8 @@ def _start_zebra(switch: Device, log_directory: Path) -> Daemon:
     configuration = f"fpm address {COLLECTOR_ADDRESS} port {FPM_PORT}\n"
     if switch.role == "spine":
         # The spines list next hops in each route, so that both encodings are in use.
-        configuration += "no fpm use-next-hop-groups\n"
+        # The kernel must get that encoding too, because a group's members can have another order.
+        configuration += "no fpm use-next-hop-groups\nno zebra nexthop kernel enable\n"
     socket_path = RUNTIME_DIRECTORY / switch.name / "zserv.api"
     socket_path.unlink(missing_ok=True)
     zebra = _start_frr_daemon("zebra -M dplane_fpm_nl", configuration, switch, log_directory)

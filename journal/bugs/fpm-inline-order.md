@@ -1,0 +1,13 @@
+# FPM listed next hops in another order than the kernel
+
+One start of the FRR fabric never became healthy: `doctor` reported that 34% of `l4`'s records contradicted the routes.
+The first guess was `l4`'s own hash, but `ip route get` agreed with `waveline trace` there. Tracing 1,500 of its records
+showed that only flows from `s2` were wrong, with the first two of three members exchanged.
+
+The spines ran with `no fpm use-next-hop-groups`. FPM then lists the route's own next hops, while the kernel still gets a
+group, which zebra fills from its tree of dependencies (`zebra_nhg_nhe2grp_internal`). On `l4` that order was by id, and
+members that came up later were last. The fabric had ended before the kernel table of `s2` could be read, so the
+cause is inferred from this, not reproduced.
+
+The connector cannot tell which encoding the kernel got. The lab now sets `no zebra nexthop kernel enable` on those
+switches, so that both get the same list, and the manual asks for the same. FRR's default sends groups to both.
