@@ -77,7 +77,10 @@ final class DrainTrafficCounter {
     }
   }
 
-  /** Returns the named replacements, and the other faults that slow flows of these links. */
+  /**
+   * Returns the named or masked links of the lower switch, which include its slow hosts, and the
+   * other faults that slow flows of the link or its replacements.
+   */
   IntStream listKnownFaults(int link) {
     IntStream causes =
         IntStream.concat(IntStream.of(link), listReplacements(link))
@@ -85,9 +88,12 @@ final class DrainTrafficCounter {
                 counted ->
                     foreignOutliersByLink.getOrDefault(counted, List.of()).stream()
                         .mapToInt(ForeignOutlier::cause));
-    return IntStream.concat(listReplacements(link).filter(isNamed), causes)
-        .filter(fault -> fault != link)
-        .distinct();
+    int device = topology.getSourceDevice(2 * link);
+    IntStream neighbors =
+        IntStream.range(0, topology.getPortCount(device))
+            .map(port -> topology.getEgressLink(device, port) >> 1)
+            .filter(isNamed.or(observation.maskedLinks()::get));
+    return IntStream.concat(neighbors, causes).filter(fault -> fault != link).distinct();
   }
 
   /** Returns the other links from the lower end of {@code link} to the tier of its upper end. */

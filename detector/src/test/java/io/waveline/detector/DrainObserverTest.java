@@ -87,6 +87,24 @@ final class DrainObserverTest {
   }
 
   @Test
+  void ignoresAKnownSlowHostThatGetsAnAlarmAfterTheDrain() {
+    Consumer<TestFabric.Flow> slowHost =
+        flow -> flow.isStalled = flow.hasHost(7) && flow.key.sourcePort() % 5 == 0;
+    TestFabric fabric = startFabric(new TestFabric(), slowHost);
+    Consumer<TestFabric.Flow> faults = slowHost.andThen(TestFabric.slowLink(LINK));
+    fabric.runWindows(4, faults);
+    DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
+    fabric.runWindows(4, faults);
+
+    drainLink(fabric);
+    fabric.runWindows(
+        14, flow -> flow.isStalled = flow.hasHost(7) && flow.key.sourcePort() % 4 != 0);
+
+    assertThat(drain.toQuery().ignoredLinks()).containsExactly("host7");
+    assertThat(drain.toDrain().outcome().result()).isEqualTo(Result.RECOVERED);
+  }
+
+  @Test
   void refusesTheDrainThatWouldSeparateTwoRacks() {
     TestFabric fabric = startFabric();
     for (String link :
@@ -120,7 +138,7 @@ final class DrainObserverTest {
     TestFabric fabric = new TestFabric();
     fabric.reportsInterfaces = false;
     Consumer<TestFabric.Flow> fault = TestFabric.slowLink(LINK);
-    startFabric(fabric).runWindows(6, fault);
+    startFabric(fabric, TestFabric.HEALTHY).runWindows(6, fault);
     DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
 
     fabric.runWindows(1, fault);
@@ -190,13 +208,13 @@ final class DrainObserverTest {
   }
 
   private TestFabric startFabric() {
-    return startFabric(new TestFabric());
+    return startFabric(new TestFabric(), TestFabric.HEALTHY);
   }
 
-  private TestFabric startFabric(TestFabric fabric) {
+  private TestFabric startFabric(TestFabric fabric, Consumer<TestFabric.Flow> traffic) {
     fabric.workerCount = 2;
     fabric.streamedWindows.stepListener = this::advanceDrains;
-    return fabric.runWindows(HEALTHY_WINDOW_COUNT, TestFabric.HEALTHY);
+    return fabric.runWindows(HEALTHY_WINDOW_COUNT, traffic);
   }
 
   /** The other racks avoid the spine too, because their only routes are default routes. */
