@@ -126,8 +126,10 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Tracing speed](decisions/tracing-speed.md)
 - [Runtime and transport](decisions/transport.md)
 - [Doubt makes the load unknown](decisions/unknown-load.md)
+- [False alarms on ten kinds of events that the detector was not tuned on](decisions/unseen-events.md)
 - [Held-out kinds of operations](decisions/unseen-kinds.md)
 - [The other disks are verified before one is replaced](decisions/verify-disks-before-a-replacement.md)
+- [VXLAN between switches](decisions/vxlan-between-switches.md)
 - [The fixed cost of a window](decisions/window-cost.md)
 - [From watermark to publication](decisions/window-latency.md)
 - [The cluster's side of work on arrival](decisions/work-on-arrival.md)
@@ -189,7 +191,6 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [`doctor --relay` passed a relay that had stopped working](bugs/doctor-passes-failed-relay.md)
 - [After a restore, a rack's last uplink was safe to drain](bugs/drain-advice-on-unknown-routes.md)
 - [The only next hop of a default route was safe to drain](bugs/drain-cuts-outside-route.md)
-- [FPM listed next hops in another order than the kernel](bugs/fpm-inline-order.md)
 - [drain-far-end: a drain was called safe although it filled the links at the other end](bugs/drain-far-end.md)
 - [W68: a drain filled the remaining uplink, which got an alarm](bugs/drain-fills-sibling.md)
 - [detector E1: overstated speeds turned congestion into alarms](bugs/e01-overstated-speeds.md)
@@ -217,6 +218,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A majority of former members resumes its history after a restore](bugs/former-majority.md)
 - [A former member ended a cluster that an earlier release had restored](bugs/former-member-after-upgrade.md)
 - [N1: cut-through switches spread one link's errors over the fabric](bugs/forwarded-errors.md)
+- [FPM listed next hops in another order than the kernel](bugs/fpm-inline-order.md)
 - [A new disk was ready without its fragments](bugs/fragments-before-the-topology.md)
 - [Healthy hosts behind a faulty link got advisories](bugs/frozen-offsets-behind-a-fault.md)
 - [The full tables of a restarted feed superseded a delayed link event](bugs/full-tables-outdate-event.md)
