@@ -137,6 +137,20 @@ The first try was lost to [a crash on other processors](../bugs/class-cache-on-a
 An owner had one worker because a second one required 96 bytes of input for each link, but the summary was only 5% of the worker's time. Owners now also add a worker for each 1.5 s of measured work.
 The question stands, since no window overlapped another. The next run has three analyzers of 8 cores, as the sizing table advises, and its faults begin after 200 s.
 
+The third run (50530f5a, the same seed) had no lost datagram among 491M, named all four faults and raised no other alarm. It was stopped 8 s before its last window, so the record counts were not compared.
+
+| Phase | A window took | Delay |
+| --- | --- | --- |
+| The first 150 s | 45 s for the first, then 4 to 13 s | Up to 76 s; nine windows were skipped as backlog |
+| 20M/s, from 200 s on | 3.5 s | Falling from 52 to 38 s |
+| 60M/s | 5.5 s, and 4.8 s at the end | 42 to 48 s |
+
+So the backlog came from the start. Two of its causes were cheap to remove, and neither was timed by itself. Owners now compile the routes when the first window freezes, and not after the localizer has;
+they had waited 10 s for that. The time of a cluster's first window no longer counts against its localizer; the replacement had cost about 12 s. A skipped window still takes 2.3 s at this size, because the
+step passes over all links and writes the checkpoint.
+
+**Question.** With those changes, does the cluster catch up without a skip, and what is its delay then? The same cluster, for one run of 440 s with a new seed.
+
 ## 200 and 1,000 analyzers
 
 200 processes on three cores of one machine, with the `tiny` fabric and heaps of 256 MiB, were ready after 187 s and used 0.8% of a core each when idle. With the leader and 98 others suspended at the onset of a fault,
@@ -146,7 +160,13 @@ the next window came after 21 s and the alarm after 28 s. After they resumed, al
 They need about 1.5 GiB each with that topology, or twelve times one machine's memory. The control log and the tree depend on the number of processes and not of machines, so twelve share each of
 84 machines of 8 cores. That takes a quarter of the machine time of 1,000 machines, which are slow to start. One run of 220 s.
 
+They do (50530f5a, seed 7500006); [Performance](../../docs/performance.md#many-analyzers) has the figures. The failover took 35 s instead of 44 s, on fewer machines. The analyzers' logs were too large to fetch, so its parts are unknown.
+
 ## From 8 to 64 analyzers
 
 **Question.** Does the highest rate grow with at least 80% efficiency from 8 to 64 analyzers of 2 cores? The larger cluster alone has four times one machine's cores, and its generators five times.
 Each size gets one unpaced run of 30 windows with 7.5M records for each analyzer, from 3 and 20 machines of 8 cores.
+
+It does (50530f5a, seed 7500007): 12.2M and 100.8M records/s over the 15 windows after the 13th, and 10.2M and 68.0M with the start. Neither cluster filled its owners' cores, which were 25% to 55% idle.
+Of eight analyzers, the localizer also owns shards and was the only saturated one. Of 64, the step's chain took 4.7 s: 2.2 s in the localizer, 1.6 s for the slowest owner's counts and 0.7 s for the evidence.
+Larger windows would therefore give both a higher rate, and equal windows a much lower efficiency. The 64 were 65 s behind after their start, since a cold start at 94M records/s has six windows without overlap.
