@@ -55,6 +55,18 @@ All keep the digests, except the first. Each figure is one simultaneous pair of 
 
 The full dual-homed fabric has 25,000 frontiers, which cost a worker a CPU-second to build.
 
+The tracer's changes together, on relay and nodes at 1M records/s, in three alternating runs of 45 s on a quiet EPYC machine. The figures are millions of records per CPU-second of the whole run.
+
+| Full fabric | Without them | With them |
+| --- | --- | --- |
+| Dual-homed hosts with prefixes, and bundles | 0.08, 0.08, 0.08 | 0.12, 0.11, 0.11 |
+| Opaque hashes, export at the racks | 0.18, 0.19, 0.17 | 0.23, 0.22, 0.21 |
+
+All six dual-homed runs seemed to lack 0.3% of the records. The relay had read every datagram. The generator counted a record when it entered a datagram, and a rack's second switch never sends its last open one.
+It now counts by datagram.
+
+The localizer's change was checked on 19 paired runs of `evaluate faults coverage large --no-oracle --first-seed 7500001`. All results of their 114 faults, and all coverage figures, were equal. One fabric had over 4,096 links.
+
 ## What failed
 
 | Attempt | Result |

@@ -2,9 +2,13 @@ package io.waveline.benchmarks;
 
 import io.waveline.flow.Datagram;
 import io.waveline.flow.DatagramSource;
+import io.waveline.flow.FlowRecord;
 import io.waveline.simulator.Partition;
+import io.waveline.simulator.RecordObserver;
 import io.waveline.simulator.Simulation;
 import io.waveline.simulator.scenario.ScenarioLoader;
+import io.waveline.simulator.traffic.Flow;
+import io.waveline.simulator.traffic.Slice;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
@@ -17,6 +21,18 @@ import java.util.concurrent.atomic.LongAdder;
  */
 public final class UdpLoad {
   private UdpLoad() {}
+
+  /** Counts by datagram, because a switch's last datagram may still be open when the run ends. */
+  private record DeliveryCounter(LongAdder total) implements RecordObserver {
+    @Override
+    public void observeRecord(
+        Flow flow, Slice slice, FlowRecord record, long exportTimeUs, boolean isDelivered) {}
+
+    @Override
+    public void observeDatagram(long exportTimeUs, int recordCount, boolean isDelivered) {
+      total.add(isDelivered ? recordCount : 0);
+    }
+  }
 
   /** Arguments: scenario file, seed, partition index, partition count, then the ports. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -32,7 +48,7 @@ public final class UdpLoad {
             partition,
             simulation.getStartMs(),
             simulation.getEndMs(),
-            (_, _, _, _, isDelivered) -> recordCount.add(isDelivered ? 1 : 0));
+            new DeliveryCounter(recordCount));
     GeneratedSource source = new GeneratedSource(simulated, 256 << 20, _ -> {});
     new TaskGroup("generator").start(source::generate);
     long datagramCount = 0;
