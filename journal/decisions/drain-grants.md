@@ -44,6 +44,7 @@ against an expected 8.7%, and the dilution multiplies such a bias toward `recove
 A second run passed too, but needed 105 s for `recovered` (14.8% of 466 before). The runs took 346 and 406 s, so the check is not part of CI.
 In that run the wrong link had 1.3% before and its siblings 9.3% after. The faulty host was probably masked as a slow host at the request, and counted once it had an alarm, which
 could also spoil a right drain in its rack. The lower switch's masked links now count as known faults. Two attempts to reproduce that state in the fixture passed without the change too.
+A third run, with the change, passed in 344 s, and had 0.0% both before and after the wrong drain.
 
 With requests for one rack at a time, no seed of the simulation caught `drain-budget-checked-at-request`. With bursts over six racks, 10 of seeds 1 to 12 do.
 `drains-assessed-alone` fails 4 of them, and all 12 pass without a bug.
