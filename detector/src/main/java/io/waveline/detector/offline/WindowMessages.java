@@ -1,6 +1,7 @@
 package io.waveline.detector.offline;
 
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.shard.SampleJoiner;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowMessage;
 import java.util.ArrayList;
@@ -21,15 +22,20 @@ final class WindowMessages {
 
   private static final int MIN_WORKER_RECORDS_PER_LINK = 8;
 
+  /** A packet sample costs a worker about as much as this many flow records. */
+  private static final int PACKET_SAMPLE_WEIGHT = 8;
+
   private static final class Shard {
     final List<BinaryWriter> batches = new ArrayList<>();
-    long recordCount;
+    long weight;
   }
 
   private final Queue<BinaryWriter> freeBatches;
   private final Topology topology;
   private final Shard[] shards;
-  private long recordCount;
+
+  /** In flow records. */
+  private long totalWeight;
 
   /** {@code freeBatches} are the buffers of analyzed windows, which are reused. */
   WindowMessages(Topology topology, Queue<BinaryWriter> freeBatches) {
@@ -53,30 +59,33 @@ final class WindowMessages {
       shard.batches.add(batch);
     }
     message.writeTo(shard.batches.getLast());
-    shard.recordCount += message.getRecordCount();
-    recordCount += message.getRecordCount();
+    long weight =
+        (long) message.getRecordCount()
+            * (SampleJoiner.hasPacketSamples(message) ? PACKET_SAMPLE_WEIGHT : 1);
+    shard.weight += weight;
+    totalWeight += weight;
   }
 
-  /** Divides the shards into at most {@code maxWorkerCount} ranges with similar record counts. */
+  /** Divides the shards into at most {@code maxWorkerCount} ranges with similar weights. */
   List<List<BinaryWriter>> divideAmongWorkers(int maxWorkerCount) {
     long workerCount =
         Math.clamp(
-            recordCount
+            totalWeight
                 / (MIN_WORKER_RECORDS
                     + (long) MIN_WORKER_RECORDS_PER_LINK * topology.getLinkCount()),
             1,
             maxWorkerCount);
     List<List<BinaryWriter>> batchesByWorker = new ArrayList<>();
-    long assignedRecordCount = 0;
+    long assignedWeight = 0;
     for (Shard shard : shards) {
 
       if (batchesByWorker.isEmpty()
-          || (shard.recordCount > 0
-              && assignedRecordCount * workerCount >= batchesByWorker.size() * recordCount)) {
+          || (shard.weight > 0
+              && assignedWeight * workerCount >= batchesByWorker.size() * totalWeight)) {
         batchesByWorker.add(new ArrayList<>());
       }
       batchesByWorker.getLast().addAll(shard.batches);
-      assignedRecordCount += shard.recordCount;
+      assignedWeight += shard.weight;
     }
     return batchesByWorker;
   }

@@ -52,7 +52,7 @@ public final class SampleJoiner {
   }
 
   /** Returns whether the records of {@code message} are single packets, which are joined. */
-  static boolean hasPacketSamples(FlowMessage message) {
+  public static boolean hasPacketSamples(FlowMessage message) {
     return message.getProtocol() == ExportProtocol.SFLOW5 || message.hasSampleDetails();
   }
 
