@@ -8,17 +8,31 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.LongConsumer;
 
 /** The periods of maintenance. No command changes how they apply to a committed window. */
 public final class MaintenanceLog implements SnapshotPart {
   public static final int MAX_PERIOD_COUNT = 10_000;
 
+  /** The periods of each of the days for which an early end is kept. */
+  private static final int MAX_EARLY_END_COUNT = 8 * MAX_PERIOD_COUNT;
+
   /** An ended period is kept for this long before the oldest recent window. */
   private static final long RETENTION_MS = 24 * 3_600_000;
 
   /** In the order of their commands. Starts and ends are those of windows. */
   private final Map<String, Maintenance> periodById = new LinkedHashMap<>();
+
+  /** Outlasts its period, because an archive page can have the end that was planned before. */
+  private final SequencedMap<PeriodKey, Long> earlyEndMsByKey = new LinkedHashMap<>();
+
+  /** An id can be used again once its period is discarded. */
+  private record PeriodKey(String id, long startMs) {
+    static PeriodKey of(Maintenance period) {
+      return new PeriodKey(period.id(), period.startMs());
+    }
+  }
 
   MaintenanceLog() {}
 
@@ -45,6 +59,17 @@ public final class MaintenanceLog implements SnapshotPart {
             period ->
                 period.appliesToWindow(nextMs)
                     || period.appliesToWindow(nextMs - Windows.LENGTH_MS))
+        .toList();
+  }
+
+  /** Returns periods of an archive page with the ends that they got after it was written. */
+  public List<Maintenance> applyEarlyEnds(List<Maintenance> archivedPeriods) {
+    return archivedPeriods.stream()
+        .map(
+            period ->
+                period.withSpan(
+                    period.startMs(),
+                    earlyEndMsByKey.getOrDefault(PeriodKey.of(period), period.endMs())))
         .toList();
   }
 
@@ -76,6 +101,10 @@ public final class MaintenanceLog implements SnapshotPart {
     long endMs = Math.max(nextWindowStartMs, Windows.getEndMs(command.endMs() - 1));
     if (period != null && endMs < period.endMs()) {
       periodById.put(period.id(), period.withSpan(Math.min(period.startMs(), endMs), endMs));
+      earlyEndMsByKey.putLast(PeriodKey.of(period), endMs);
+      if (earlyEndMsByKey.size() > MAX_EARLY_END_COUNT) {
+        earlyEndMsByKey.pollFirstEntry();
+      }
       onChange.accept(Math.max(period.startMs(), endMs));
     }
     return period != null;
@@ -83,6 +112,9 @@ public final class MaintenanceLog implements SnapshotPart {
 
   void discardExpired(long firstRecentWindowMs) {
     periodById.values().removeIf(period -> period.endMs() + RETENTION_MS < firstRecentWindowMs);
+    earlyEndMsByKey
+        .values()
+        .removeIf(endMs -> endMs + ArchiveLog.RETENTION_MS + RETENTION_MS < firstRecentWindowMs);
   }
 
   @Override
@@ -93,11 +125,19 @@ public final class MaintenanceLog implements SnapshotPart {
   @Override
   public void writeTo(BinaryWriter writer) {
     writer.writeList(periodById.values(), CommandCodec::writeJson);
+    writer.writeList(
+        earlyEndMsByKey.entrySet(),
+        (entry, output) ->
+            output
+                .writeString(entry.getKey().id())
+                .writeLong(entry.getKey().startMs())
+                .writeLong(entry.getValue()));
   }
 
   @Override
   public void clear() {
     periodById.clear();
+    earlyEndMsByKey.clear();
   }
 
   @Override
@@ -105,5 +145,8 @@ public final class MaintenanceLog implements SnapshotPart {
     reader
         .readList(input -> CommandCodec.readJson(input, Maintenance.class))
         .forEach(period -> periodById.put(period.id(), period));
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      earlyEndMsByKey.put(new PeriodKey(reader.readString(), reader.readLong()), reader.readLong());
+    }
   }
 }

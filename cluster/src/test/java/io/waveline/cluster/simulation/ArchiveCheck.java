@@ -93,7 +93,7 @@ final class ArchiveCheck {
     requireEqual(
         "maintenance",
         startMs,
-        reader.loadMaintenance(page, startMs),
+        analyzer.getState().getMaintenance().applyEarlyEnds(reader.loadMaintenance(page, startMs)),
         analyzer.getState().getMaintenance().listPeriods(startMs));
     Map<String, Long> openOffsetByLink = new LinkedHashMap<>();
     for (AlarmEvent event : cluster.publications.alarms) {

@@ -90,9 +90,11 @@ public record PublishedWindow(
   }
 
   List<Maintenance> loadMaintenance(NodeAccess node) {
-    return page == null
-        ? node.query(analyzer -> analyzer.getState().getMaintenance().listPeriods(startMs))
-        : node.getArchive().loadMaintenance(page, startMs);
+    if (page == null) {
+      return node.query(analyzer -> analyzer.getState().getMaintenance().listPeriods(startMs));
+    }
+    List<Maintenance> archived = node.getArchive().loadMaintenance(page, startMs);
+    return node.query(analyzer -> analyzer.getState().getMaintenance().applyEarlyEnds(archived));
   }
 
   private Verdict loadArchivedFindings(NodeAccess node) {
