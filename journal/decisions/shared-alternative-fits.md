@@ -15,5 +15,9 @@ and withdrew that fit on all of the alternative's flows, although a host link's 
 
 The number of comparisons was the same in those windows, and the findings were the same in all 30.
 
+**On a cluster.** `bench` of `full-size-redundant.yaml` for 110 s at 4M records/s, three analyzers on a quiet machine of 32 cores, three alternating runs. Before the change one run ended after 207 s and
+two were stopped at 230 s; after it they took 196 to 206 s. So it helped, but windows still fell 60 s behind while only 9 cores were busy. Tracers that were rebuilt every
+second, and too few workers for each owner, were corrected afterwards. These runs also reported wrong record counts, which was a fault of the benchmark: it counted a record at its own time instead of its datagram's.
+
 **Not done.** Comparing fewer weak candidates would change verdicts, and the comparisons cannot run in parallel while they write the flows' rates.
 The limit of 8,192 comparisons is reached on such a fabric, so the weakest candidates are not compared in every window.
