@@ -117,6 +117,18 @@ With 32, a window took 0.6 to 1.1 s for the counts, 0.3 s for the evidence, 2.0 
 
 Always allowing two frozen windows was rejected: under overload it postpones the first skip by a whole slow window.
 
+### The runs after these changes
+
+Commit 3ccf2bc8, which also has a cheaper localizer. The seeds and machines differ from the first run's, so no change's own gain is known. [Performance](../../docs/performance.md#on-separate-machines) has the figures.
+
+- **With 15 lost** (seed 7500012), the first window came after 22 s instead of 27 s, and the 17 held 39M/s instead of 34M/s. The three rebalancings cost 7, 3 and 2 s, and the windows between them made up about 4 s in all.
+  The owners were 13% idle, and the tunnel, its interrupts and the hypervisor took as much CPU time as the analyzer. Fragments are an estimated 70% of an owner's bytes.
+  Two datagrams were late by 43 ms: their generator was 0.7 s behind on a machine with 3.3 of its 8 cores stolen.
+- **Without a failure** (seed 7500011), two of the twelve load machines ran out of CPU time, with 3.2 and 2.4 cores stolen. Their generators sent up to 7 s late, so 2.5M datagrams were refused as late, and one of their relays lost 17,456
+  at its sockets. The other 20 relays lost nothing. Windows waited for those relays, and the delay rose from 3.4 s to 10.6 s for 85 s. All seven faults had their alarm, and there was no other.
+
+**Question.** Is no datagram lost in that run if the relays' machines keep idle cores? It is repeated once, with the same seed and the same load on 18 machines instead of 12.
+
 ## A million hosts at 20M and 60M records/s
 
 On one machine, three analyzers that shared three cores took 8.1 s and 19.8 CPU-seconds for a window of `million-hosts.yaml` at 1M records/s (seed 7500003, `measure-window-cost`).
@@ -167,6 +179,6 @@ They do (50530f5a, seed 7500006); [Performance](../../docs/performance.md#many-a
 **Question.** Does the highest rate grow with at least 80% efficiency from 8 to 64 analyzers of 2 cores? The larger cluster alone has four times one machine's cores, and its generators five times.
 Each size gets one unpaced run of 30 windows with 7.5M records for each analyzer, from 3 and 20 machines of 8 cores.
 
-It does (50530f5a, seed 7500007): 12.2M and 100.8M records/s over the 15 windows after the 13th, and 10.2M and 68.0M with the start. Neither cluster filled its owners' cores, which were 25% to 55% idle.
-Of eight analyzers, the localizer also owns shards and was the only saturated one. Of 64, the step's chain took 4.7 s: 2.2 s in the localizer, 1.6 s for the slowest owner's counts and 0.7 s for the evidence.
-Larger windows would therefore give both a higher rate, and equal windows a much lower efficiency. The 64 were 65 s behind after their start, since a cold start at 94M records/s has six windows without overlap.
+It does (50530f5a, seed 7500007): 12.2M and 100.8M records/s over the 15 windows after the 13th, and 10.2M and 68.0M with the start. Neither cluster filled its owners' cores; the median owner was a third idle.
+Of eight analyzers, the localizer also owns shards and was the only saturated one. Of 64, the step's chain took 4.7 s: 2.1 s in the localizer, 1.6 s for the slowest owner's counts and 0.7 s for the evidence.
+We therefore expect larger windows to give both a higher rate, and equal windows a much lower efficiency. The 64 were 65 s behind after their start, since a cold start at 94M records/s has six windows without overlap.
