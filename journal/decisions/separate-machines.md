@@ -121,7 +121,7 @@ Always allowing two frozen windows was rejected: under overload it postpones the
 
 Commit 3ccf2bc8, which also has a cheaper localizer. The seeds and machines differ from the first run's, so no change's own gain is known. [Performance](../../docs/performance.md#on-separate-machines) has the figures.
 
-- **With 15 lost** (seed 7500012), the first window came after 22 s instead of 27 s, and the 17 held 39M/s instead of 34M/s. The three rebalancings cost 7, 3 and 2 s, and the windows between them made up about 4 s in all.
+- **With 15 lost** (seed 7500012), the first window came after 22 s instead of 27 s, and the 17 carried 37M/s instead of 29M/s. The three rebalancings cost 7, 3 and 2 s, and the windows between them made up about 4 s in all.
   The owners were 13% idle, and the tunnel, its interrupts and the hypervisor took as much CPU time as the analyzer. Fragments are an estimated 70% of an owner's bytes.
   Two datagrams were late by 43 ms: their generator was 0.7 s behind on a machine with 3.3 of its 8 cores stolen.
 - **Without a failure** (seed 7500011), two of the twelve load machines ran out of CPU time, with 3.2 and 2.4 cores stolen. Their generators sent up to 7 s late, so 2.5M datagrams were refused as late, and one of their relays lost 17,456
@@ -149,7 +149,7 @@ The first try was lost to [a crash on other processors](../bugs/class-cache-on-a
 An owner had one worker because a second one required 96 bytes of input for each link, but the summary was only 5% of the worker's time. Owners now also add a worker for each 1.5 s of measured work.
 The question stands, since no window overlapped another. The next run has three analyzers of 8 cores, as the sizing table advises, and its faults begin after 200 s.
 
-The third run (50530f5a, the same seed) had no lost datagram among 491M, named all four faults and raised no other alarm. It was stopped 8 s before its last window, so the record counts were not compared.
+The third run (3ff68489, the same seed) had no lost datagram among 491M, named all four faults and raised no other alarm. It was stopped 8 s before its last window, so the record counts were not compared.
 
 | Phase | A window took | Delay |
 | --- | --- | --- |
@@ -163,6 +163,17 @@ step passes over all links and writes the checkpoint.
 
 **Question.** With those changes, does the cluster catch up without a skip, and what is its delay then? The same cluster, for one run of 440 s with a new seed.
 
+It does not (3ccf2bc8, seed 7500013). The first window was 26 s late instead of 45 s, and the localizer kept its role until the surge had ended. But on these machines its part of a window was a third longer, so a window took 4 to 6 s
+at 20M/s and 6.5 to 10 s at 60M/s. 28 windows were skipped, and the four alarms came after 56 to 107 s. We had expected the first run's 3.5 s; it was the faster of two draws of machines and seeds.
+
+Skipping makes matters worse near the limit. Each skip drains the pipeline, the next windows have no overlap, and their longer time is the evidence for the next skip: 8 skipped windows saved about 20 s.
+What would help, in the order of the expected gain:
+
+1. Shorten the localizer's serial parts. It used 2 of its 8 cores.
+2. Publish skipped windows without a pass over all links.
+3. Overlap the windows of the warm-up, and those after a skip.
+4. In a backlog, send a frozen window's counts in one round instead of two; the second takes about 1 s.
+
 ## 200 and 1,000 analyzers
 
 200 processes on three cores of one machine, with the `tiny` fabric and heaps of 256 MiB, were ready after 187 s and used 0.8% of a core each when idle. With the leader and 98 others suspended at the onset of a fault,
@@ -172,13 +183,13 @@ the next window came after 21 s and the alarm after 28 s. After they resumed, al
 They need about 1.5 GiB each with that topology, or twelve times one machine's memory. The control log and the tree depend on the number of processes and not of machines, so twelve share each of
 84 machines of 8 cores. That takes a quarter of the machine time of 1,000 machines, which are slow to start. One run of 220 s.
 
-They do (50530f5a, seed 7500006); [Performance](../../docs/performance.md#many-analyzers) has the figures. The failover took 35 s instead of 44 s, on fewer machines. The analyzers' logs were too large to fetch, so its parts are unknown.
+They do (3ff68489, seed 7500006); [Performance](../../docs/performance.md#many-analyzers) has the figures. The failover took 35 s instead of 44 s, on fewer machines. The analyzers' logs were too large to fetch, so its parts are unknown.
 
 ## From 8 to 64 analyzers
 
 **Question.** Does the highest rate grow with at least 80% efficiency from 8 to 64 analyzers of 2 cores? The larger cluster alone has four times one machine's cores, and its generators five times.
 Each size gets one unpaced run of 30 windows with 7.5M records for each analyzer, from 3 and 20 machines of 8 cores.
 
-It does (50530f5a, seed 7500007): 12.2M and 100.8M records/s over the 15 windows after the 13th, and 10.2M and 68.0M with the start. Neither cluster filled its owners' cores; the median owner was a third idle.
+It does (3ff68489, seed 7500007): 12.2M and 100.8M records/s over the 15 windows after the 13th, and 10.2M and 68.0M with the start. Neither cluster filled its owners' cores; the median owner was a third idle.
 Of eight analyzers, the localizer also owns shards and was the only saturated one. Of 64, the step's chain took 4.7 s: 2.1 s in the localizer, 1.6 s for the slowest owner's counts and 0.7 s for the evidence.
 We therefore expect larger windows to give both a higher rate, and equal windows a much lower efficiency. The 64 were 65 s behind after their start, since a cold start at 94M records/s has six windows without overlap.
