@@ -14,7 +14,7 @@ public enum GapCause {
   SENDERS("no relay is sending records", "Start a relay, and point the switches' export at it."),
   WINDOWS(
       "no window has been published in the last 30 s",
-      "Check each relay with 'waveline doctor --relay', then the analyzers' load and logs."),
+      "Check each relay with 'waveline doctor --relay DIR', then the analyzers' load and logs."),
   PUBLICATION_LAG(
       "publication has fallen more than 90 s behind",
       "Check whether the route feed or a relay lags, then the analyzers' load."),
@@ -29,7 +29,7 @@ public enum GapCause {
       "List the hosts in devices.csv with role 'host', and their cables in links.csv."),
   NO_RECORDS(
       "the latest window has no flow records",
-      "Check the switches' export, and each relay with 'waveline doctor --relay'."),
+      "Check the switches' export, and each relay with 'waveline doctor --relay DIR'."),
   INCOMPLETE_WINDOW(
       "the latest window is incomplete",
       "Look for silent exporters and lost datagrams with 'waveline doctor'. If a region or switch stays down, put it into maintenance."),
