@@ -13,6 +13,7 @@ A model that wrote none of the changes read every changed hunk of the test sourc
 | `RouteFeedMoveTest`, `HashLearningTest` | Three expected failures pass, and host links are no longer filtered out | Stricter |
 | `PolicyReplayTest` | A delayed alarm is compared with an undelayed one, and no longer with the advisory | The same tolerance, and the delay of the policy is its subject |
 | `ConsoleTest`, the relay's tests, `ExportGenerator` | Helpers moved, and a pause was added that is off by default | Unchanged |
+| `DrainSafetyTest`, `HostOperationsTest`, `RedundantFabric`, `SignaturePolicyTest`, `CounterTallyTest`, `DeploymentFilesTest` | Fixtures were shared or extended, and a page moved | No assertion changed |
 | `RouteFeedPropertyTest`, `RedundantCablesTest` | The previous review's repairs | Stricter; the five rows are back |
 
 The tests of the redesigns of the route feed, sFlow, admission and founding changed before 27623be7. For these, the review compared the lists of removed and added cases

@@ -65,7 +65,7 @@ No promise was dropped without a successor. A7 (retention), R3 (several links fo
 | Grants of drains are safe together, within the budget and never lost | Three invariants, two planted bugs | `drain`, with eight concurrent requests |
 | The list of counted messages survives the loss of a zone | One invariant, one planted bug | `expiry` |
 | An sFlow datagram counts once in a pair of relays | `--relay-pair`, four planted bugs | `relay-pair` |
-| Link states and routes are kept for seven days | One invariant, one planted bug | **None** |
+| Link states and routes are kept for seven days | One invariant, two planted bugs | **None** |
 | The outcome of a drain, and the verification of a returned link | **None** | Only without failures, in the FRR fabric |
 | The Kafka connector loses nothing and counts nothing twice at a takeover | **None** | **None**; it has its own test with a real broker |
 | The route connector reports lost switches as unknown, and a standby takes over | **None** | **None**; it has its own tests |

@@ -129,7 +129,7 @@ The same workload, with a namespace for each machine. Kills replaced power loss,
 | --- | --- | --- | --- |
 | 41da501f | 4 | 60 to 80 ms | The cores were saturated after the first fault, and 17 windows were published in 645 s. Stopped |
 | After faf58d4a | 10 | 60 to 80 ms | No violation for 760 s. Three full restarts left a backlog of 100 s, which saturated the delay emulator at 23 to 39 MB/s a site; it then dropped up to a third of the packets. Members kept being excluded, one window was published in three minutes, and a fault missed `P4`. Stopped |
-| 53418018 | 10 | none | [One violation](../../docs/internals/checker.md#random-faults) |
+| 53418018 | 10 | none | One violation, described below |
 
 The second run is a lead: every new attempt makes the senders repeat their backlog, which may keep a narrow link saturated. It was not compared with d35e9d7.
 The simulation [reproduces it](../bugs/saturated-site-links.md).
@@ -155,6 +155,36 @@ that fact with the window, but `analyze` would need the same input to keep P2.
 
 One assertion was weaker: the simulation skipped the time to name a fault if any window of the run had failed. It now does so only for one between the onset and the alarm. Seed 7381 was replaced by
 a direct test of the same race. The conditions for a late message and for an unverifiable window became stricter.
+
+## Nine analyzers with power loss
+
+The earlier runs on one machine used a script outside the repository, and replaced power loss by kills. `bin/check-sites` gives each machine an ext4 image,
+and stops it with `EXT4_IOC_SHUTDOWN` without a flush of the journal. In a trial, a file kept its 5,000 synced bytes and lost the next 5,000, and an unsynced file
+vanished. The kernel had no `netem`, so no delay was added between the sites.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| 100 s of power losses | 8ae3520a | **Failed** the rule `delivery`. The checker did not know `precision`, which described events have gained |
+| 30 minutes, seed 1, 72 failures | 8ae3520a | No violation, and 88,914,561 records counted. **The comparison with `analyze` aborted**, because the checker read a JVM's note on standard error as a route |
+| 4 minutes with two lost sites and drains | be829b87 | Passed |
+| No majority for 7 minutes, with live senders | be829b87 | Passed, with 57 skipped windows |
+| 30 minutes, seed 2, 70 failures | fd1d1abb | [Passed](../../docs/internals/checker.md#random-faults). The fix of [archived maintenance](../bugs/archived-end-of-maintenance.md) came later |
+
+In the first long run, repeats of 1,808 counted records were answered `expired` just after four disks in three sites were emptied, which can destroy all copies of an index.
+The checker accepted that answer at any time. It now needs such a loss, so the loss of one site must cause none.
+
+The checker's inventory had given rack `r` the region `r mod 3`, while its feeds sent contiguous ranges. That was harmless until a feed could expire, and is corrected.
+
+While the spines' routes were unknown, drains were refused because a rack "would keep no healthy link". The refusal is right, but the reason does not name the unknown routes.
+
+### Outages and size
+
+Eleven stress scripts and three of outages and overload, all written against earlier releases, passed at 8ae3520a to be829b87. After ten minutes without a majority,
+two new faults were named after 45 s. With one region down, three faults elsewhere got advisories within 45 s.
+
+**A tenfold surge on three analyzers that share a core did not pass as written.** It had two cores. Its one generator thread made 1.4M of the 3.3M records/s, the cluster
+skipped windows that the generator then still had to compute, and the run was stopped. With three generator threads on three cores and nothing else changed, no window was skipped
+and both faults were named after 78 s.
 
 ## Noticed and left
 
