@@ -129,6 +129,9 @@ Commit 3ccf2bc8, which also has a cheaper localizer. The seeds and machines diff
 
 **Question.** Is no datagram lost in that run if the relays' machines keep idle cores? It is repeated once, with the same seed and the same load on 18 machines instead of 12.
 
+None was: all 519M datagrams were counted, and no generator fell 0.8 s behind. The median delay was 3.8 s, of which the localizer's two cores took 2.2 s, so the target of 2 s needs a cheaper or a larger localizer.
+Neither run had a false alarm in 12 billion records. Some of this run's machines lacked AVX-512, which confirms the fix of the class cache.
+
 ## A million hosts at 20M and 60M records/s
 
 On one machine, three analyzers that shared three cores took 8.1 s and 19.8 CPU-seconds for a window of `million-hosts.yaml` at 1M records/s (seed 7500003, `measure-window-cost`).
