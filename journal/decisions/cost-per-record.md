@@ -74,6 +74,9 @@ The localizer's change was checked on 19 paired runs of `evaluate faults coverag
 | A loop that touches the nodes of the prefix index before the lookups | 160 to 209 ns. Hashing twice cost more than the overlapped misses gained |
 | Sending a changed switch to the tracer's slow path instead of appending its new table | Correct, and landed in 6cc2de4a, but a reused tracer would keep such switches slow for minutes |
 
+The final comparison of UDP rates with nfcapd and a09a53a7 gave no figures. `compare-udp` never started its cluster in any of the six runs, probably because that machine lacked nfcapd, and the driver waited until its timeout.
+Only the runs of `analyze` beside it finished. A driver should first be tried once with the settings of its final run.
+
 ## What is left
 
 1. A dual-homed record is always traced, where a plain one is with a chance of 31%. Only the last hop needs that.
