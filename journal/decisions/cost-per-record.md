@@ -77,6 +77,9 @@ The localizer's change was checked on 19 paired runs of `evaluate faults coverag
 The final comparison of UDP rates with nfcapd and a09a53a7 gave no figures. `compare-udp` never started its cluster in any of the six runs, probably because that machine lacked nfcapd, and the driver waited until its timeout.
 Only the runs of `analyze` beside it finished. A driver should first be tried once with the settings of its final run.
 
+Those runs counted 490 fewer of 49.7M sFlow samples than a09a53a7. On the first 20 s of that scenario, the simulator delivered 10,132,410 samples. The release counted 10,131,850, and both 8ae3520a and the changed leases 10,131,810.
+So the difference precedes this round. It is a multiple of a datagram's ten samples, which suggests refused datagrams; we did not confirm that.
+
 ## What is left
 
 1. A dual-homed record is always traced, where a plain one is with a chance of 31%. Only the last hop needs that.
