@@ -52,3 +52,11 @@ Added latency shows only in flows that one switch samples twice in a window. In 
 
 - The first version had [four kinds of false alarm](../bugs/sampled-false-alarms.md).
 - Tracing was 40% of an evaluation's profile, and 26% with a route cache, on a smaller fabric. A run still takes about 78 s. Generating only what an event touches was not built.
+
+## The full fabric
+
+`analyze` gave a window of 5M samples to one worker, because its rule for dividing a window counted a sample as one flow record. A sample now counts as eight. For 30 s of
+1.0M samples a second on 4 cores, the time fell from 70 to 74 s to 50 to 52 s, with the same digests and about the same CPU time. The three runs of each version did not alternate, and the
+machine was shared. Unpacking, joining and counting the samples is a third of the profile, and reading and decoding them a quarter.
+
+A first attempt extended the scenario `wavecrest`, and found no loss by SACK blocks, because that traffic has no ACK samples. Extend `sampled` instead.
