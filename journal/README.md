@@ -39,6 +39,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Stages of the detector without a package cycle](decisions/detector-stages.md)
 - [Empty, old and corrupt disks](decisions/disk-fencing.md)
 - [Granting and verifying drains](decisions/drain-grants.md)
+- [Accuracy figures of earlier versions](decisions/earlier-accuracy-figures.md)
 - [In a tie between analyzers' clocks, the earlier one counts](decisions/earlier-clock-in-a-tie.md)
 - [Records per CPU-second, third round](decisions/efficiency.md)
 - [Erasure codes for checkpoints and segments](decisions/erasure-codes.md)
