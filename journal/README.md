@@ -146,7 +146,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [An Alertmanager restart lost a resolution](bugs/alertmanager-restart-loses-resolution.md)
 - [Detector A7: slow services explained a link on which no port stayed fast](bugs/all-services-slow.md)
 - [`analyze` left results of two runs together](bugs/analyze-partial-output.md)
-- [Two failures of the simulation before the release](bugs/archived-end-of-maintenance.md)
+- [Failures of the simulation before the release](bugs/archived-end-of-maintenance.md)
 - [A backup failed when a page of the history was sealed](bugs/backup-at-a-page-seal.md)
 - [A backup lacked a confirmed change](bugs/backup-lacked-a-confirmed-change.md)
 - [A timer replaced the only backup with an empty history](bugs/backup-of-another-history.md)

@@ -1,4 +1,4 @@
-# Two failures of the simulation before the release
+# Failures of the simulation before the release
 
 Five of the first 3,000 seeds failed at fd1d1abb. The 2,400 seeds of two commits of the same evening had all passed.
 
@@ -13,7 +13,7 @@ afterwards, a past view said "until" the actual end while the window was recent,
 | Keep all periods for seven days | Their limit of 10,000 and the reuse of ids would change |
 | Keep only the early ends, for eight days (chosen) | An id and two times each, in the snapshot part `maintenance`, which no release has written |
 
-Seeds 675, 2194 and 2464 pass with the fix, and fail again with the planted bug `archive-keeps-planned-end`.
+All four pass with the fix. Three were also tried, and fail again, with the planted bug `archive-keeps-planned-end`.
 
 ## The offline comparison did not expect unknown routes after a takeover
 
@@ -23,3 +23,8 @@ That is the documented rule for snapshots that are dated after a region's waterm
 
 The test was wrong: it accepted unknown spans only after an expiry. It now also does after a takeover that rewinds a feed by 10 s or more. Known routes must still be current,
 and `unfenced-route-writer` is still caught. The first guess, an expiry that the invariant had missed, was wrong.
+
+## Open: an analyzer buffered more than twice its limit
+
+Of seeds 3,001 to 10,000, only 7873 failed. In the tenfold surge, while three analyzers were shedding messages, one held 201,359 bytes with a buffer of 98,304.
+The invariant allows twice the buffer, and the manual states one and a half times. The cause was not examined, and the limit is unchanged.
