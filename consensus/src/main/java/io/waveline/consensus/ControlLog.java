@@ -44,7 +44,7 @@ public interface ControlLog<R> extends Membership {
   /** Returns why no cluster is founded yet, or empty if this node knows that one exists. */
   Optional<String> findFoundingObstacle();
 
-  /** Runs {@link CopyStore#verifyCopies} on each store of this node. */
+  /** Runs {@link CopyStore#verifyCopies} on each store of this node, and rewrites its log file. */
   void verifyCopies(Runnable onFinished);
 
   /** Returns the index of the last applied entry. */

@@ -61,7 +61,7 @@ final class CopyTracker {
   }
 
   void verifyCopies(Runnable onFinished) {
-    verifyFromStore(0, onFinished);
+    verifyFromStore(0, () -> store.rewriteFile(onFinished));
   }
 
   private void verifyFromStore(int storeIndex, Runnable onFinished) {

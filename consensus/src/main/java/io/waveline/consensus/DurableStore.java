@@ -146,6 +146,12 @@ final class DurableStore implements RaftStore {
     requestRewrite();
   }
 
+  /** Replaces the file with the state in memory, which repairs any damage since the start. */
+  void rewriteFile(Runnable onSynced) {
+    requestRewrite();
+    runWhenSynced(onSynced);
+  }
+
   boolean isSynced() {
     return !writeActive;
   }

@@ -13,6 +13,7 @@ import io.waveline.fabric.Link;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.TopologyBuilder;
 import io.waveline.storage.segment.Retention;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -876,6 +877,22 @@ class CopyRecoveryTest {
                 > PipelineCluster.getWindowStartMs(WINDOW_COUNT));
     assertThat(sender.isResolved()).isFalse();
     return sender;
+  }
+
+  @Test
+  void verifiedClusterSurvivesADiskReplacementDespiteACorruptControlLog() throws IOException {
+    PipelineCluster cluster = new PipelineCluster(3);
+    publishWindows(cluster);
+    cluster.getMachine(0).getDisk().corrupt("control/log");
+    verifyDisk(cluster, 0);
+    verifyDisk(cluster, 1);
+
+    replaceDisk(cluster, 2);
+    cluster.getMachine(0).kill();
+    cluster.startNode(0);
+
+    cluster.waitUntil(() -> cluster.getAnalyzer(2).isReady());
+    cluster.assertOfflineDigests(2, WINDOW_COUNT);
   }
 
   private static void publishErasureCodedWindows(PipelineCluster cluster) {
