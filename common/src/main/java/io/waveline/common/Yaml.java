@@ -48,7 +48,7 @@ public final class Yaml {
 
   /** Reads {@code file}; an error names the file, the line, the key and the cause. */
   public static <T> T readFile(Path file, Class<T> type) throws IOException {
-    if (Files.isDirectory(file)) {
+    if (FileChecks.isDirectory(file)) {
       throw new InvalidInputException(file + ": expected a YAML file, got a directory");
     }
     return parse(file.toString(), Files.readAllBytes(file), type);

@@ -233,7 +233,8 @@ final class InventoryCsv {
         formatBoolean(device.isEcmpVerified()),
         formatBoolean(device.isSamplingVerified()),
         formatBoolean(device.isCountersVerified()),
-        device.hasNamedRouteFeed() ? device.routeFeed() : "");
+        device.hasNamedRouteFeed() ? device.routeFeed() : "",
+        Objects.toString(device.getVtepAddress(), ""));
   }
 
   private static List<String> formatLink(Link link) {

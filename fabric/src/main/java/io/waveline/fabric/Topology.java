@@ -1,7 +1,9 @@
 package io.waveline.fabric;
 
 import io.waveline.common.ContentHash;
+import io.waveline.common.FileChecks;
 import io.waveline.common.IpAddress;
+import io.waveline.common.PartialFile;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.io.ByteArrayInputStream;
@@ -141,7 +143,7 @@ public final class Topology {
 
   /** Loads devices.csv and links.csv from {@code directory}. */
   public static Topology load(Path directory) throws IOException {
-    if (Files.isRegularFile(directory)) {
+    if (FileChecks.isRegularFile(directory)) {
       throw new NotDirectoryException(directory.toString());
     }
     return load(directory.resolve(DEVICES_FILE_NAME), directory.resolve(LINKS_FILE_NAME));
@@ -178,15 +180,19 @@ public final class Topology {
     return hash != null ? hash : ContentHash.of(encode());
   }
 
-  /** Writes devices.csv and links.csv into {@code directory}. */
+  /** Replaces devices.csv and links.csv in {@code directory}, once both are completely written. */
   public void writeCsv(Path directory) throws IOException {
-    InventoryCsv.writeDevices(
-        directory.resolve(DEVICES_FILE_NAME),
-        IntStream.range(0, getDeviceCount()).mapToObj(this::getDevice).toList());
-    InventoryCsv.writeLinks(
-        directory.resolve(LINKS_FILE_NAME),
-        IntStream.range(0, getLinkCount()).mapToObj(this::getLink).toList(),
-        hasInterfaceNames());
+    try (PartialFile devices = new PartialFile(directory.resolve(DEVICES_FILE_NAME));
+        PartialFile links = new PartialFile(directory.resolve(LINKS_FILE_NAME))) {
+      InventoryCsv.writeDevices(
+          devices.getPath(),
+          IntStream.range(0, getDeviceCount()).mapToObj(this::getDevice).toList());
+      InventoryCsv.writeLinks(
+          links.getPath(),
+          IntStream.range(0, getLinkCount()).mapToObj(this::getLink).toList(),
+          hasInterfaceNames());
+      PartialFile.replaceTargets(devices, links);
+    }
   }
 
   public int getDeviceCount() {

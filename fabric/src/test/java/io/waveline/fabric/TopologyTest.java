@@ -2,11 +2,13 @@ package io.waveline.fabric;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -291,5 +294,34 @@ final class TopologyTest {
     assertThatThrownBy(() -> parse(devices, LINKS))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining("ecmp_verified is 'maybe'; expected true, false or an empty field");
+  }
+
+  @Test
+  void keepsVtepAddresses(@TempDir Path output) throws IOException {
+    Topology topology =
+        parse(
+            DEVICES
+                .replace("interval\n", "interval,vtep_address\n")
+                .replace(",64\n", ",64,10.9.0.1\n"),
+            LINKS);
+    topology.writeCsv(output);
+
+    Topology copy = Topology.load(output);
+    assertThat(copy.getDevice(copy.findDevice("t1")).getVtepAddress())
+        .isEqualTo(IpAddress.parse("10.9.0.1"));
+    assertThat(copy.getContentHash()).isEqualTo(topology.getContentHash());
+  }
+
+  @Test
+  void failedExportLeavesTheExistingFiles(@TempDir Path output) throws IOException {
+    Path devices = Files.writeString(output.resolve("devices.csv"), "earlier");
+    Path links = Files.createDirectory(output.resolve("links.csv"));
+
+    assertThatIOException().isThrownBy(() -> parse(DEVICES, LINKS).writeCsv(output));
+
+    assertThat(devices).hasContent("earlier");
+    try (Stream<Path> files = Files.list(output)) {
+      assertThat(files).containsExactlyInAnyOrder(devices, links);
+    }
   }
 }
