@@ -2,18 +2,17 @@ package io.waveline.cli;
 
 import io.waveline.cluster.state.Backup;
 import io.waveline.cluster.state.ClusterState;
+import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
+import io.waveline.common.PartialFile;
 import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -32,7 +31,7 @@ final class BackupCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "FILE",
-      description = "Replaced only by a complete backup of the same history.")
+      description = "Replaced only by a complete backup that contains its history.")
   private Path file;
 
   static String describeState(ClusterState state) {
@@ -45,39 +44,32 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    // Runs can overlap, so each writes a file of its own.
-    Path partialFile = Path.of(file + "." + UUID.randomUUID() + ".partial");
-    partialFile.toFile().deleteOnExit();
-    try (ClusterClient client = cluster.openClient(Permission.READ)) {
-      ClusterState state = writeArchive(client, partialFile);
-      if (Files.exists(file) && Backup.hasOtherHistory(Files.newInputStream(file), state)) {
-        throw new InvalidInputException(
-            file
-                + " is a backup of another history than the cluster's, which may have lost its disks; restore it, or move it away and repeat the backup");
-      }
-      syncPath(partialFile);
-      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
-      syncPath(file.toAbsolutePath().resolveSibling("."));
+    try (PartialFile partialFile = new PartialFile(file);
+        ClusterClient client = cluster.openClient(Permission.READ)) {
+      partialFile.getPath().toFile().deleteOnExit();
+      ClusterState state =
+          StateDownload.readState(
+              client, (snapshot, blobs) -> writeArchive(snapshot, blobs, partialFile.getPath()));
+      PartialFile.replaceTargets(partialFile);
       spec.commandLine().getOut().println("Saved " + describeState(state));
-    } finally {
-      Files.deleteIfExists(partialFile);
     }
     return ExitCode.OK;
   }
 
-  private static ClusterState writeArchive(ClusterClient client, Path archive) throws IOException {
-    return StateDownload.readState(
-        client,
-        (snapshot, blobs) -> {
-          try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(archive))) {
-            return Backup.writeArchive(snapshot, blobs, output);
-          }
-        });
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
+  /** If an overlapping run has saved a later state, the refusal makes the download start again. */
+  private ClusterState writeArchive(byte[] snapshot, Backup.BlobSource blobs, Path archive)
+      throws IOException {
+    ClusterState state;
+    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(archive))) {
+      state = Backup.writeArchive(snapshot, blobs, output);
     }
+    if (FileChecks.exists(file)
+        && Files.size(file) > 0
+        && !Backup.canReplace(Files.newInputStream(file), state, blobs)) {
+      throw new InvalidInputException(
+          file
+              + " is no backup, or a backup of another history than the cluster's, which may have lost its disks or been restored from an older backup; restore it, or move it away and repeat the backup");
+    }
+    return state;
   }
 }

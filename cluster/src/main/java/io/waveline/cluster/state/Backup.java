@@ -127,17 +127,42 @@ public final class Backup {
   }
 
   /**
-   * Returns whether {@code input} is a backup of another history than {@code state}, and closes it.
+   * Returns whether {@code input} is a backup whose history {@code state} contains, or one too
+   * damaged to restore. Closes {@code input}.
    */
-  public static boolean hasOtherHistory(InputStream input, ClusterState state) throws IOException {
+  public static boolean canReplace(InputStream input, ClusterState state, BlobSource blobs)
+      throws IOException {
+    Optional<byte[]> snapshot;
     try (ZipInputStream archive = new ZipInputStream(input)) {
-      return readSnapshot(archive)
-          .map(Backup::decodeState)
-          .filter(saved -> saved.getFirstWindowStartMs() != state.getFirstWindowStartMs())
-          .isPresent();
+      snapshot = readSnapshot(archive);
     } catch (ZipException | EOFException corruption) {
+      return true;
+    }
+    return snapshot.isPresent() && containsHistory(state, decodeState(snapshot.get()), blobs);
+  }
+
+  private static boolean containsHistory(ClusterState state, ClusterState saved, BlobSource blobs)
+      throws IOException {
+    if (saved.getFirstWindowStartMs() != state.getFirstWindowStartMs()
+        || saved.getNextWindowStartMs() > state.getNextWindowStartMs()
+        || saved.getRevision() > state.getRevision()
+        || !state.getAlarmOffsets().containsEventsOf(saved.getAlarmOffsets())
+        || !state.getAdvisoryOffsets().containsEventsOf(saved.getAdvisoryOffsets())) {
       return false;
     }
+    // Attempt numbers jump at a restore, so a window that was published again is another entry.
+    PagedLog<CommittedWindow> windows = state.getWindows();
+    long index = saved.getWindows().getEndIndex() - 1;
+    if (index < windows.getFirstIndex() || index >= windows.getEndIndex()) {
+      return index < windows.getFirstIndex();
+    }
+    CommittedWindow window =
+        index >= windows.getTailIndex()
+            ? windows.getTailEntry(index)
+            : PagedLog.decodePage(
+                    blobs.fetchBlob(windows.getPageHash(index)), CommittedWindow::readFrom)
+                .get((int) (index % windows.getPageSize()));
+    return window.equals(saved.getWindows().getTailEntry(index));
   }
 
   private static Optional<byte[]> readSnapshot(ZipInputStream archive) throws IOException {

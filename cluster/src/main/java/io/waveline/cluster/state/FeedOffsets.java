@@ -55,6 +55,12 @@ public final class FeedOffsets {
     return 0;
   }
 
+  /** Returns whether this feed has every event of {@code earlier}, a state of the same cluster. */
+  boolean containsEventsOf(FeedOffsets earlier) {
+    return earlier.getEventCount() <= getEventCount()
+        && getOffset(earlier.getEventCount() - 1) == earlier.getLastOffset();
+  }
+
   /** Returns one gap for each restore, oldest first. */
   public List<Gap> listGaps() {
     List<Gap> gaps = new ArrayList<>();

@@ -5,6 +5,7 @@ import static io.waveline.cluster.state.Fixtures.createCommit;
 import static io.waveline.cluster.state.Fixtures.getWindowMs;
 import static io.waveline.cluster.state.Fixtures.raise;
 import static io.waveline.cluster.state.Fixtures.recover;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -19,7 +20,10 @@ import io.waveline.window.verdict.WindowLine;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,18 +185,69 @@ class ClusterStateTest {
   @Test
   void recognizesABackupOfAnotherHistory() throws IOException {
     apply(createCommit(1, 0));
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    Backup.writeArchive(state.encodeSnapshot(), _ -> new byte[0], output);
-    byte[] archive = output.toByteArray();
+    byte[] archive = writeBackup();
     apply(createCommit(1, 1));
-    assertThat(Backup.hasOtherHistory(new ByteArrayInputStream(archive), state)).isFalse();
+    assertThat(canReplace(archive)).isTrue();
 
     state.restoreSnapshot(new ClusterState().encodeSnapshot());
     startFirstAttempt();
     assertThat(apply(createCommit(1, 9))).isTrue();
 
-    assertThat(Backup.hasOtherHistory(new ByteArrayInputStream(archive), state)).isTrue();
-    assertThat(Backup.hasOtherHistory(new ByteArrayInputStream(archive, 0, 50), state)).isFalse();
+    assertThat(canReplace(archive)).isFalse();
+    assertThat(canReplace(Arrays.copyOf(archive, 50))).isTrue();
+    assertThat(canReplace("name,role,region,address,ecmp_hash\n".getBytes(UTF_8))).isFalse();
+  }
+
+  @Test
+  void restoredClusterReplacesOnlyTheBackupsThatItContains() throws IOException {
+    apply(createCommit(1, 0));
+    byte[] older = writeBackup();
+    apply(createCommit(1, 1, raise("a")));
+    byte[] restoredSnapshot = state.encodeSnapshot();
+    byte[] restored = writeBackup();
+    assertThat(apply(new Command.SupersedeAlarm("a", 1, "replaced", 1, 0, 1))).isTrue();
+    byte[] withLaterEvent = writeBackup();
+    state.restoreSnapshot(restoredSnapshot);
+    apply(createCommit(1, 2));
+    byte[] withLaterWindow = writeBackup();
+
+    state.restoreSnapshot(new ClusterState().encodeSnapshot());
+    assertThat(apply(new Command.Restore(restoredSnapshot, 1_000_000))).isTrue();
+    long attempt = state.getNextAttempt();
+    apply(new Command.StartAttempt(attempt, new byte[0]));
+    Map<ContentHash, byte[]> pages = new HashMap<>();
+    PagedLog<CommittedWindow> windows = state.getWindows();
+    for (int window = 2; window < 1_000; window++) {
+      if (window < 5 || window == 999) {
+        for (byte[] archive : List.of(older, restored, withLaterEvent, withLaterWindow)) {
+          assertThat(Backup.canReplace(new ByteArrayInputStream(archive), state, pages::get))
+              .as("before window %d", window)
+              .isEqualTo(Arrays.equals(archive, older) || Arrays.equals(archive, restored));
+        }
+      }
+      assertThat(
+              apply(
+                  window == 3
+                      ? createCommit(attempt, window, raise("b"))
+                      : createCommit(attempt, window)))
+          .isTrue();
+      if (windows.canSealPage()) {
+        byte[] page = windows.encodePage(windows.copyTail(0, windows.getPageSize()));
+        pages.put(ContentHash.of(page), page);
+        assertThat(apply(new Command.SealWindowPage(0, ContentHash.of(page)))).isTrue();
+      }
+    }
+    assertThat(pages).hasSize(1);
+  }
+
+  private byte[] writeBackup() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    Backup.writeArchive(state.encodeSnapshot(), _ -> new byte[0], output);
+    return output.toByteArray();
+  }
+
+  private boolean canReplace(byte[] archive) throws IOException {
+    return Backup.canReplace(new ByteArrayInputStream(archive), state, _ -> new byte[0]);
   }
 
   @Test
