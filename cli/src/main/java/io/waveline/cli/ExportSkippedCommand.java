@@ -1,5 +1,6 @@
 package io.waveline.cli;
 
+import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Windows;
 import io.waveline.flow.MessageFile;
@@ -64,7 +65,7 @@ final class ExportSkippedCommand implements Callable<Integer> {
       throw new InvalidInputException(
           "--output must end in " + MessageFile.SUFFIX + ", got " + outputFile);
     }
-    if (Files.exists(outputFile)) {
+    if (FileChecks.exists(outputFile)) {
       // The relay may have deleted the records that the file has.
       throw new InvalidInputException(outputFile + ": exists; choose another name, or delete it");
     }

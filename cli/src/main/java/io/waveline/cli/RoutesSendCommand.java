@@ -1,5 +1,6 @@
 package io.waveline.cli;
 
+import io.waveline.common.FileChecks;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.protocol.client.ClusterClient;
 import io.waveline.protocol.sender.RouteFeedOptions;
@@ -7,7 +8,6 @@ import io.waveline.protocol.sender.RouteFeedUploader;
 import io.waveline.runtime.Permission;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +50,7 @@ final class RoutesSendCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     boolean isStandardInput = file.toString().equals("-");
-    boolean isRegularFile = !isStandardInput && Files.isRegularFile(file);
+    boolean isRegularFile = !isStandardInput && FileChecks.isRegularFile(file);
     if (isRegularFile) {
       RouteFeedReader.validate(file, null);
     }

@@ -1,5 +1,6 @@
 package io.waveline.cli;
 
+import io.waveline.common.FileChecks;
 import io.waveline.server.local.ClusterDirectory;
 import io.waveline.server.local.LocalCluster;
 import java.io.IOException;
@@ -58,7 +59,7 @@ public final class TemporaryCluster implements AutoCloseable {
 
   @Override
   public synchronized void close() throws IOException {
-    if (!Files.exists(root)) {
+    if (!FileChecks.exists(root)) {
       return;
     }
     try {

@@ -1,5 +1,6 @@
 package io.waveline.relay;
 
+import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.flow.MessageFile;
 import io.waveline.protocol.SkippedSpan;
@@ -27,7 +28,7 @@ public final class SkippedExport {
   public static void copyMessages(
       Path dataDirectory, SkippedSpan range, MessageFile.Writer writer, Consumer<String> warnings)
       throws IOException {
-    if (!Files.isRegularFile(dataDirectory.resolve(Relay.STATUS_FILE))) {
+    if (!FileChecks.isRegularFile(dataDirectory.resolve(Relay.STATUS_FILE))) {
       throw new InvalidInputException(
           dataDirectory + ": has no " + Relay.STATUS_FILE + "; expected a relay's data directory");
     }

@@ -50,7 +50,8 @@ public interface Disk {
   /** Returns a whole file; throws {@code NoSuchFileException} if it does not exist. */
   byte[] readAll(String path) throws IOException;
 
-  boolean exists(String path);
+  /** Returns false only if there is no such file. Any other failure throws. */
+  boolean exists(String path) throws IOException;
 
   /** Throws {@code NoSuchFileException} if the file does not exist. */
   long getSize(String path) throws IOException;

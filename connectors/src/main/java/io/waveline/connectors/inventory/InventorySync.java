@@ -1,5 +1,6 @@
 package io.waveline.connectors.inventory;
 
+import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Yaml;
 import io.waveline.connectors.ClusterTopology;
@@ -96,7 +97,7 @@ public final class InventorySync implements AutoCloseable {
     if (clusterTopology != null) {
       return clusterTopology.fetchSnapshot();
     }
-    boolean hasFiles = Files.exists(outputDirectory.resolve(Topology.DEVICES_FILE_NAME));
+    boolean hasFiles = FileChecks.exists(outputDirectory.resolve(Topology.DEVICES_FILE_NAME));
     return new ClusterTopology.Snapshot(0, hasFiles ? Topology.load(outputDirectory) : null);
   }
 }

@@ -1,5 +1,6 @@
 package io.waveline.detector.offline;
 
+import io.waveline.common.FileChecks;
 import io.waveline.common.Json;
 import io.waveline.detector.offline.FeedAnalysis.AnalyzedWindow;
 import io.waveline.window.verdict.AdvisoryEvent;
@@ -54,7 +55,7 @@ public final class ResultFiles implements Closeable {
     for (Map.Entry<String, BufferedWriter> entry : writerByName.entrySet()) {
       entry.getValue().close();
       Path file = directory.resolve(entry.getKey());
-      if (Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {
+      if (FileChecks.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {
         throw new IOException(file + ": expected a file, got a directory");
       }
     }

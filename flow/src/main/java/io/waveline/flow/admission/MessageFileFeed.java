@@ -1,5 +1,6 @@
 package io.waveline.flow.admission;
 
+import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.flow.MessageFile;
 import io.waveline.flow.capture.CaptureMerger;
@@ -28,7 +29,7 @@ public final class MessageFileFeed implements MessageFeed {
 
   /** Returns the message files in {@code directory}, which must then have no capture. */
   public static List<Path> listFiles(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
+    if (!FileChecks.isDirectory(directory)) {
       return List.of();
     }
     try (Stream<Path> listing = Files.list(directory)) {

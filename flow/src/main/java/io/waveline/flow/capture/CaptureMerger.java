@@ -1,5 +1,6 @@
 package io.waveline.flow.capture;
 
+import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.flow.BigEndian;
 import io.waveline.flow.Datagram;
@@ -58,7 +59,7 @@ public final class CaptureMerger implements DatagramSource {
   /** Opens the capture files in {@code directory} and warns of its other visible entries. */
   public static CaptureMerger openDirectory(Path directory, Consumer<String> warnings)
       throws IOException {
-    if (Files.isRegularFile(directory)) {
+    if (FileChecks.isRegularFile(directory)) {
       throw new InvalidInputException(directory + ": expected a directory of capture files");
     }
     List<Path> files = new ArrayList<>();

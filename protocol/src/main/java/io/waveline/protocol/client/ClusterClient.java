@@ -1,5 +1,6 @@
 package io.waveline.protocol.client;
 
+import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
 import io.waveline.runtime.Endpoint;
@@ -95,7 +96,7 @@ public final class ClusterClient implements AutoCloseable {
       urls = List.of(directoryOrUrls.split(",", -1));
     } else {
       Path file = Path.of(directoryOrUrls, "endpoints");
-      if (!Files.isRegularFile(file)) {
+      if (!FileChecks.isRegularFile(file)) {
         throw new InvalidInputException(
             "'%s' is neither an http:// or https:// URL nor a directory with an 'endpoints' file"
                 .formatted(directoryOrUrls));

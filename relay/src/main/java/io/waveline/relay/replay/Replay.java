@@ -1,5 +1,6 @@
 package io.waveline.relay.replay;
 
+import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
@@ -26,7 +27,6 @@ import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.system.SystemRuntime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -91,7 +91,7 @@ public final class Replay {
   public SortedMap<String, Count> run(ClusterClient cluster, DoubleConsumer onProgress)
       throws IOException {
     long startNs = System.nanoTime();
-    if (!Files.isDirectory(options.dataset())) {
+    if (!FileChecks.isDirectory(options.dataset())) {
       throw new InvalidInputException(options.dataset() + ": no such dataset directory");
     }
     Path routeFile = options.dataset().resolve("routes.jsonl");
@@ -161,7 +161,7 @@ public final class Replay {
 
   private Optional<Topology> loadTopology() {
     try {
-      return Files.exists(options.dataset().resolve(Topology.DEVICES_FILE_NAME))
+      return FileChecks.exists(options.dataset().resolve(Topology.DEVICES_FILE_NAME))
           ? Optional.of(Topology.load(options.dataset()))
           : Optional.empty();
     } catch (IOException failure) {

@@ -1,6 +1,7 @@
 package io.waveline.runtime.security;
 
 import io.netty.util.NetUtil;
+import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Permission;
 import java.io.IOException;
@@ -82,11 +83,11 @@ public final class Authority {
 
   private void createIfAbsent()
       throws IOException, GeneralSecurityException, OperatorCreationException {
-    if (Files.exists(authorityDirectory.resolve(Credentials.CERTIFICATE_FILE))) {
+    if (FileChecks.exists(authorityDirectory.resolve(Credentials.CERTIFICATE_FILE))) {
       return;
     }
     for (Permission permission : Permission.values()) {
-      if (Files.exists(root.resolve(Credentials.getName(permission)))) {
+      if (FileChecks.exists(root.resolve(Credentials.getName(permission)))) {
         throw new InvalidInputException(
             "%s has '%s' but no 'authority'; restore the authority or use an empty directory"
                 .formatted(root, Credentials.getName(permission)));

@@ -3,6 +3,7 @@ package io.waveline.runtime.security;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Permission;
@@ -58,7 +59,7 @@ public final class Credentials {
     trustManagers = TrustManagerFactory.getInstance("PKIX");
     trustManagers.init(store);
     readToken = readToken(directory.resolve(READ_TOKEN_FILE));
-    if (Files.exists(directory.resolve(CERTIFICATE_FILE))) {
+    if (FileChecks.exists(directory.resolve(CERTIFICATE_FILE))) {
       X509Certificate certificate = PemFiles.readCertificate(directory.resolve(CERTIFICATE_FILE));
       certificate.checkValidity();
       certificate.verify(authority.getPublicKey());
@@ -79,7 +80,7 @@ public final class Credentials {
 
   /** Loads {@code directory}, and refuses it unless it grants {@code requiredPermission}. */
   public static Credentials load(Path directory, Permission requiredPermission) throws IOException {
-    if (!Files.exists(directory.resolve(AUTHORITY_FILE))) {
+    if (!FileChecks.exists(directory.resolve(AUTHORITY_FILE))) {
       throw new InvalidInputException(
           "%s: no %s; expected the directory '%s' that 'waveline credentials' creates"
               .formatted(directory, AUTHORITY_FILE, getName(requiredPermission)));

@@ -4,19 +4,23 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.waveline.common.FileChecks;
 import io.waveline.runtime.Disk;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
 
 /** A {@link Disk} in a directory of the file system. */
 public final class FileDisk implements Disk {
@@ -29,6 +33,7 @@ public final class FileDisk implements Disk {
   private static final OpenOption DIRECT = loadDirectOption();
 
   private final Path root;
+  private final FileStore fileStore;
   private final long blockBytes;
 
   /** One buffer for each output that was ever open at the same time. */
@@ -37,7 +42,8 @@ public final class FileDisk implements Disk {
   public FileDisk(Path root) throws IOException {
     this.root = root.toAbsolutePath();
     createDirectoryDurably(this.root);
-    blockBytes = Files.getFileStore(this.root).getBlockSize();
+    fileStore = Files.getFileStore(this.root);
+    blockBytes = fileStore.getBlockSize();
   }
 
   @Override
@@ -78,8 +84,8 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public boolean exists(String path) {
-    return Files.isRegularFile(root.resolve(path));
+  public boolean exists(String path) throws IOException {
+    return FileChecks.isRegularFile(root.resolve(path));
   }
 
   @Override
@@ -89,16 +95,20 @@ public final class FileDisk implements Disk {
 
   @Override
   public List<String> list(String directory) throws IOException {
-    if (!Files.isDirectory(root.resolve(directory))) {
+    if (!FileChecks.isDirectory(root.resolve(directory))) {
       return List.of();
     }
-    try (Stream<Path> entries = Files.list(root.resolve(directory))) {
-      return entries
-          .filter(Files::isRegularFile)
-          .map(entry -> String.valueOf(entry.getFileName()))
-          .sorted()
-          .toList();
+    List<String> names = new ArrayList<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(root.resolve(directory))) {
+      for (Path entry : entries) {
+        if (FileChecks.isRegularFile(entry)) {
+          names.add(String.valueOf(entry.getFileName()));
+        }
+      }
+    } catch (DirectoryIteratorException failure) {
+      throw new IOException("cannot list " + root.resolve(directory), failure);
     }
+    return names.stream().sorted().toList();
   }
 
   @Override
@@ -119,7 +129,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public long getFreeBytes() throws IOException {
-    return root.toFile().getUsableSpace();
+    return fileStore.getUsableSpace();
   }
 
   /** Naming the class in source causes a compiler warning that cannot be suppressed. */
@@ -139,7 +149,7 @@ public final class FileDisk implements Disk {
 
   private synchronized void createDirectoryDurably(Path directory) throws IOException {
     Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
+    if (parent != null && !FileChecks.isDirectory(directory)) {
       createDirectoryDurably(parent);
       Files.createDirectories(directory);
       forceDirectory(parent);

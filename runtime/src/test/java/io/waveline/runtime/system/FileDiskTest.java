@@ -1,9 +1,11 @@
 package io.waveline.runtime.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.waveline.runtime.Disk;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
@@ -28,5 +30,28 @@ class FileDiskTest {
       assertThat(Arrays.mismatch(disk.readAll("file"), 0, position, expected, 0, position))
           .isEqualTo(-1);
     }
+  }
+
+  /** A symbolic link to itself makes {@code stat} fail with an error other than absence. */
+  @Test
+  void failedStatIsNotAbsence(@TempDir Path directory) throws IOException {
+    Disk disk = new FileDisk(directory);
+    Files.createSymbolicLink(directory.resolve("log"), Path.of("log"));
+
+    assertThat(disk.exists("absent")).isFalse();
+    assertThat(disk.list("absent")).isEmpty();
+    assertThatIOException().isThrownBy(() -> disk.exists("log"));
+    assertThatIOException().isThrownBy(() -> disk.list("log"));
+    assertThatIOException().isThrownBy(() -> disk.list(""));
+  }
+
+  @Test
+  void failedStatfsIsNotAFullDisk(@TempDir Path directory) throws IOException {
+    Disk disk = new FileDisk(directory.resolve("data"));
+    assertThat(disk.getFreeBytes()).isPositive();
+
+    Files.delete(directory.resolve("data"));
+
+    assertThatIOException().isThrownBy(disk::getFreeBytes);
   }
 }

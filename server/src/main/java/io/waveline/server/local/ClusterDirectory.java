@@ -1,5 +1,6 @@
 package io.waveline.server.local;
 
+import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Yaml;
 import io.waveline.fabric.Topology;
@@ -11,13 +12,14 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The files of a local cluster.
@@ -45,8 +47,8 @@ public final class ClusterDirectory {
     this.root = root;
   }
 
-  public static ClusterDirectory open(Path root) {
-    if (!Files.isRegularFile(root.resolve(ENDPOINTS))) {
+  public static ClusterDirectory open(Path root) throws IOException {
+    if (!FileChecks.isRegularFile(root.resolve(ENDPOINTS))) {
       throw new InvalidInputException(
           root + " is not the directory of a local cluster: it has no file '" + ENDPOINTS + "'");
     }
@@ -70,7 +72,7 @@ public final class ClusterDirectory {
               .formatted(maxBasePort, nodeCount, basePort));
     }
     ClusterDirectory directory = new ClusterDirectory(root);
-    if (Files.exists(root.resolve(ENDPOINTS))) {
+    if (FileChecks.exists(root.resolve(ENDPOINTS))) {
       directory.requireSameCluster(nodeCount, dataset);
     } else {
       directory.createFiles(nodeCount, dataset, basePort);
@@ -103,13 +105,15 @@ public final class ClusterDirectory {
 
   /** Includes nodes that were added to the directory by hand. */
   List<Path> listPidFiles() throws IOException {
-    try (Stream<Path> entries = Files.list(root)) {
-      return entries
-          .filter(entry -> entry.getFileName().toString().startsWith(NODE_PREFIX))
-          .filter(Files::isDirectory)
-          .map(entry -> entry.resolve(PID))
-          .toList();
+    List<Path> pidFiles = new ArrayList<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(root, NODE_PREFIX + "*")) {
+      for (Path entry : entries) {
+        if (FileChecks.isDirectory(entry)) {
+          pidFiles.add(entry.resolve(PID));
+        }
+      }
     }
+    return pidFiles;
   }
 
   private Path getNodeDirectory(int nodeIndex) {
@@ -150,12 +154,12 @@ public final class ClusterDirectory {
   private void createFiles(int nodeCount, Path dataset, int basePort) throws IOException {
     Topology topology = Topology.load(dataset);
     for (String fileName : List.of(DEVICES, LINKS)) {
-      if (Files.exists(root.resolve(fileName)) && isDifferent(dataset, fileName)) {
+      if (FileChecks.exists(root.resolve(fileName)) && isDifferent(dataset, fileName)) {
         throw new InvalidInputException(
             root.resolve(fileName) + " exists and would be overwritten");
       }
     }
-    if (Files.exists(getNodeDirectory(0).resolve(DATA))) {
+    if (FileChecks.exists(getNodeDirectory(0).resolve(DATA))) {
       throw new InvalidInputException(
           root + " holds the data of a cluster, but its file '" + ENDPOINTS + "' is missing");
     }

@@ -52,11 +52,16 @@ final class ProcessMetrics {
                 metrics.addCounter("waveline_disk_read_bytes", "Bytes read from storage.", bytes));
   }
 
+  /** Reports NaN after an I/O error, so that the other metrics remain available. */
   static void collectFreeSpace(MetricSet metrics, Path dataDirectory) {
+    double freeBytes;
+    try {
+      freeBytes = Files.getFileStore(dataDirectory).getUsableSpace();
+    } catch (IOException _) {
+      freeBytes = Double.NaN;
+    }
     metrics.addGauge(
-        "waveline_disk_free_bytes",
-        "Free space of the data directory's file system.",
-        dataDirectory.toFile().getUsableSpace());
+        "waveline_disk_free_bytes", "Free space of the data directory's file system.", freeBytes);
   }
 
   private static Optional<Double> readField(Path file, String key) throws IOException {

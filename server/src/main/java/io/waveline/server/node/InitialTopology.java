@@ -4,6 +4,7 @@ import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
+import io.waveline.common.FileChecks;
 import io.waveline.runtime.Environment;
 import io.waveline.server.InventoryFiles;
 import io.waveline.server.config.NodeConfig;
@@ -48,7 +49,7 @@ final class InitialTopology {
     settings.getAnalysisSettings().writeTo(writer);
     byte[] fingerprint = writer.toByteArray();
     Path saved = dataDirectory.resolve(FINGERPRINT_FILE);
-    return Files.exists(saved) && Arrays.equals(Files.readAllBytes(saved), fingerprint)
+    return FileChecks.exists(saved) && Arrays.equals(Files.readAllBytes(saved), fingerprint)
         ? Optional.empty()
         : Optional.of(new Parsed(inventory.load(), fingerprint));
   }

@@ -1,6 +1,7 @@
 package io.waveline.server.node;
 
 import io.waveline.cluster.pipeline.node.StepExecutor;
+import io.waveline.common.FileChecks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,8 +31,8 @@ final class KernelOomKills {
       Path failureFile = dataDirectory.resolve(StepExecutor.OUT_OF_MEMORY_PATH);
       // A reboot resets the counter to 0.
       if (!counter.contains("oom_kill 0")
-          && Files.exists(savedFile)
-          && Files.exists(failureFile)
+          && FileChecks.exists(savedFile)
+          && FileChecks.exists(failureFile)
           && !Files.readAllLines(savedFile).equals(counter)) {
         Files.write(failureFile, counter);
       }

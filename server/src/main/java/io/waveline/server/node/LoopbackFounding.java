@@ -2,6 +2,7 @@ package io.waveline.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.waveline.common.FileChecks;
 import io.waveline.consensus.ControlLog;
 import io.waveline.consensus.peer.HistoryIds;
 import io.waveline.runtime.EventLoop;
@@ -56,7 +57,7 @@ final class LoopbackFounding {
 
   private boolean hasMarker() throws IOException {
     Path marker = directory.resolve(markerName);
-    return Files.exists(marker) && Arrays.equals(Files.readAllBytes(marker), markerContent);
+    return FileChecks.exists(marker) && Arrays.equals(Files.readAllBytes(marker), markerContent);
   }
 
   private void writeMarkerIfFounded(EventLoop loop, ControlLog<?> controlLog) {

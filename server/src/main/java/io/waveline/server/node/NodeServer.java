@@ -3,6 +3,7 @@ package io.waveline.server.node;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.state.Backup;
 import io.waveline.cluster.state.ClusterState;
+import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.consensus.Member;
 import io.waveline.protocol.client.ClusterSeeds;
@@ -74,7 +75,7 @@ public final class NodeServer implements Closeable {
   public static ClusterState restoreBackup(NodeSettings settings, Path backupFile)
       throws IOException {
     Path dataDirectory = settings.resolvePath(settings.config().dataDirectory());
-    if (Files.exists(dataDirectory.resolve("control"))) {
+    if (FileChecks.exists(dataDirectory.resolve("control"))) {
       throw new InvalidInputException(
           dataDirectory + " holds a control log; stop the node and move the directory away first");
     }

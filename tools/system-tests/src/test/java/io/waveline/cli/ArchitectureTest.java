@@ -7,6 +7,8 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.File;
+import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 
 /** Rules that the dependencies between Maven modules do not express. */
@@ -17,21 +19,22 @@ class ArchitectureTest {
           .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("io.waveline");
 
+  private static final String[] TOOL_PACKAGES = {
+    "io.waveline.simulator..",
+    "io.waveline.evaluation..",
+    "io.waveline.benchmarks..",
+    "io.waveline.checker..",
+    "io.waveline.tools.."
+  };
+
   @Test
   void productDoesNotDependOnATool() {
-    String[] toolPackages = {
-      "io.waveline.simulator..",
-      "io.waveline.evaluation..",
-      "io.waveline.benchmarks..",
-      "io.waveline.checker..",
-      "io.waveline.tools.."
-    };
     noClasses()
         .that()
-        .resideOutsideOfPackages(toolPackages)
+        .resideOutsideOfPackages(TOOL_PACKAGES)
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(toolPackages)
+        .resideInAnyPackage(TOOL_PACKAGES)
         .check(CLASSES);
   }
 
@@ -98,5 +101,27 @@ class ArchitectureTest {
   @Test
   void packagesHaveNoCycles() {
     slices().matching("io.waveline.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void productMakesNoCallThatHidesAnIoError() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(TOOL_PACKAGES)
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "returns false, 0 or null after an I/O error; use FileChecks or FileStore",
+                access ->
+                    (access.getTargetOwner().isEquivalentTo(Files.class)
+                            && access
+                                .getName()
+                                .matches("exists|is(RegularFile|Directory|SymbolicLink)"))
+                        || (access.getTargetOwner().isEquivalentTo(File.class)
+                            && access
+                                .getName()
+                                .matches(
+                                    "exists|is(File|Directory)|length|lastModified|list.*|get.*Space|delete|mkdirs?|renameTo"))))
+        .check(CLASSES);
   }
 }
