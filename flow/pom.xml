@@ -28,6 +28,21 @@
     </dependency>
   </dependencies>
 
+  <build>
+    <plugins>
+      <!-- Shares Wire with the tests of other modules. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>test-fixtures</id>
+            <phase>package</phase>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+
   <profiles>
     <!-- Writes the class path on which bin/fuzz runs Jazzer. -->
     <profile>

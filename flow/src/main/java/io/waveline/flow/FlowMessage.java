@@ -423,7 +423,7 @@ public final class FlowMessage {
     return data[offset] > MessageLayout.EXTENDED_VERSION;
   }
 
-  /** Returns whether a record has {@link SampleDetails}. */
+  /** Returns whether the rows have a field of {@link SampleDetails}, as packet reports do. */
   public boolean hasSampleDetails() {
     return mayHaveSampleDetails()
         && getRecordCount() > 0

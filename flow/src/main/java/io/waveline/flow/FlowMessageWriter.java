@@ -95,6 +95,12 @@ public final class FlowMessageWriter {
     return this;
   }
 
+  /** States that a record is a packet report. See {@link FlowMessage#hasSampleDetails}. */
+  public FlowMessageWriter markPacketReports() {
+    rows.markPacketReports();
+    return this;
+  }
+
   /** States that the count of dropped sFlow samples may be too low. */
   public FlowMessageWriter markDropCountPartial() {
     version4Flags |= MessageLayout.PARTIAL_DROP_COUNT;

@@ -129,6 +129,11 @@ final class RowWriter {
     return recordFlags;
   }
 
+  /** Widens the field of the sample details, even if they are 0 in all rows. */
+  void markPacketReports() {
+    tcpSequenceBits |= 1L << Integer.SIZE;
+  }
+
   boolean hasSampleDetails() {
     return tcpSequenceBits >>> Integer.SIZE != 0;
   }

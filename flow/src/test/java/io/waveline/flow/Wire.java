@@ -5,23 +5,23 @@ import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 
 /** Builds export datagrams and packets byte by byte, independently of the encoders. */
-final class Wire {
-  static final long NOW_SECONDS = 1_799_000_000;
-  static final long NOW_MS = NOW_SECONDS * 1000;
-  static final long NOW_US = NOW_MS * 1000;
-  static final IpAddress EXPORTER = IpAddress.parse("192.0.2.7");
-  static final int PORT = 40_000;
+public final class Wire {
+  public static final long NOW_SECONDS = 1_799_000_000;
+  public static final long NOW_MS = NOW_SECONDS * 1000;
+  public static final long NOW_US = NOW_MS * 1000;
+  public static final IpAddress EXPORTER = IpAddress.parse("192.0.2.7");
+  public static final int PORT = 40_000;
 
   private Wire() {}
 
-  static byte[] concat(byte[]... parts) {
+  public static byte[] concat(byte[]... parts) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     Arrays.stream(parts).forEach(output::writeBytes);
     return output.toByteArray();
   }
 
   /** Encodes each value as a big-endian integer of {@code width} bytes. */
-  static byte[] encode(int width, long... values) {
+  public static byte[] encode(int width, long... values) {
     byte[] bytes = new byte[width * values.length];
     for (int index = 0; index < bytes.length; index++) {
       bytes[index] = (byte) (values[index / width] >>> (8 * (width - 1 - index % width)));
@@ -29,58 +29,58 @@ final class Wire {
     return bytes;
   }
 
-  static byte[] encodeAddress(String literal) {
+  public static byte[] encodeAddress(String literal) {
     return IpAddress.parse(literal).toInetAddress().getAddress();
   }
 
-  static byte[] buildSet(int id, byte[]... parts) {
+  public static byte[] buildSet(int id, byte[]... parts) {
     byte[] body = concat(parts);
     return concat(encode(2, id, 4 + body.length), body);
   }
 
-  static byte[] buildIpfixTemplate(int id, long... elementsAndLengths) {
+  public static byte[] buildIpfixTemplate(int id, long... elementsAndLengths) {
     return buildSet(2, encode(2, id, elementsAndLengths.length / 2), encode(2, elementsAndLengths));
   }
 
   /** The first field is the scope. */
-  static byte[] buildIpfixOptionsTemplate(int id, long... elementsAndLengths) {
+  public static byte[] buildIpfixOptionsTemplate(int id, long... elementsAndLengths) {
     return buildSet(
         3, encode(2, id, elementsAndLengths.length / 2, 1), encode(2, elementsAndLengths));
   }
 
-  static byte[] buildNetflow9Template(int id, long... typesAndLengths) {
+  public static byte[] buildNetflow9Template(int id, long... typesAndLengths) {
     return buildSet(0, encode(2, id, typesAndLengths.length / 2), encode(2, typesAndLengths));
   }
 
-  static byte[] buildIpfix(byte[]... sets) {
+  public static byte[] buildIpfix(byte[]... sets) {
     return buildIpfix(NOW_SECONDS, 0, 0, sets);
   }
 
-  static byte[] buildIpfix(long seconds, long sequence, long domain, byte[]... sets) {
+  public static byte[] buildIpfix(long seconds, long sequence, long domain, byte[]... sets) {
     byte[] body = concat(sets);
     return concat(encode(2, 10, 16 + body.length), encode(4, seconds, sequence, domain), body);
   }
 
-  static byte[] buildNetflow9(long uptimeMs, byte[]... sets) {
+  public static byte[] buildNetflow9(long uptimeMs, byte[]... sets) {
     return concat(encode(2, 9, 1), encode(4, uptimeMs, NOW_SECONDS, 7, 0), concat(sets));
   }
 
-  static byte[] buildSflow(byte[]... samples) {
+  public static byte[] buildSflow(byte[]... samples) {
     return concat(encode(4, 5, 1, 0x0a000001, 3, 77, 1000, samples.length), concat(samples));
   }
 
   /** Builds an sFlow sample or flow record: type, length and a body padded to 4 bytes. */
-  static byte[] buildSflowStructure(int type, byte[]... parts) {
+  public static byte[] buildSflowStructure(int type, byte[]... parts) {
     byte[] body = concat(parts);
     int length = (body.length + 3) & ~3;
     return concat(encode(4, type, length), Arrays.copyOf(body, length));
   }
 
-  static byte[] buildEthernet(int etherType, byte[]... payload) {
+  public static byte[] buildEthernet(int etherType, byte[]... payload) {
     return concat(new byte[12], encode(2, etherType), concat(payload));
   }
 
-  static byte[] buildIpv4(int protocol, int fragmentField, byte[] payload) {
+  public static byte[] buildIpv4(int protocol, int fragmentField, byte[] payload) {
     return concat(
         encode(2, 0x4500, 20 + payload.length, 1234, fragmentField, 64 << 8 | protocol, 0),
         encodeAddress(EXPORTER.toString()),
@@ -88,7 +88,7 @@ final class Wire {
         payload);
   }
 
-  static byte[] buildIpv6(int nextHeader, byte[] payload) {
+  public static byte[] buildIpv6(int nextHeader, byte[] payload) {
     return concat(
         encode(2, 0x6000, 0, payload.length, nextHeader << 8 | 64),
         encodeAddress("2001:db8::7"),
@@ -96,11 +96,11 @@ final class Wire {
         payload);
   }
 
-  static byte[] buildUdp(int destinationPort, byte[] payload) {
+  public static byte[] buildUdp(int destinationPort, byte[] payload) {
     return concat(encode(2, PORT, destinationPort, 8 + payload.length, 0), payload);
   }
 
-  static byte[] buildPcap(int linkType, byte[]... frames) {
+  public static byte[] buildPcap(int linkType, byte[]... frames) {
     byte[] file = encode(4, 0xa1b2c3d4L, 0x00020004, 0, 0, 65535, linkType);
     for (byte[] frame : frames) {
       file = concat(file, encode(4, NOW_SECONDS, 5, frame.length, frame.length), frame);
@@ -109,7 +109,7 @@ final class Wire {
   }
 
   /** Builds a big-endian section with one nanosecond Ethernet interface and an unknown block. */
-  static byte[] buildPcapng(byte[] frame) {
+  public static byte[] buildPcapng(byte[] frame) {
     int paddedLength = (frame.length + 3) & ~3;
     return concat(
         encode(4, 0x0a0d0d0a, 28, 0x1a2b3c4d, 0x00010000, -1, -1, 28),
@@ -122,7 +122,7 @@ final class Wire {
         encode(4, 32 + paddedLength));
   }
 
-  static Datagram createDatagram(long captureTimeUs, byte[] payload) {
+  public static Datagram createDatagram(long captureTimeUs, byte[] payload) {
     Datagram datagram = new Datagram().setSource(EXPORTER, PORT);
     datagram.captureTimeUs = captureTimeUs;
     return datagram.setPayload(payload, 0, payload.length);

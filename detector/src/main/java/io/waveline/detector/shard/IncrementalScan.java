@@ -94,7 +94,7 @@ public final class IncrementalScan {
         scan.sampleFilter::acceptSample,
         scan::addMessage);
     SampleJoiner.joinSamples(
-        SampleJoiner.selectPacketReports(messages),
+        PacketReports.extractReports(messages, scan::addMessage),
         context.startMs(),
         observer,
         (_, _, _) -> true,

@@ -54,7 +54,7 @@ final class JoinedSamples {
             && Math.abs(spanUs - (record.endUs - record.startUs)) <= MAX_SPAN_ERROR_US;
     record.startUs = isTimed ? record.endUs - spanUs : record.startUs;
     record.timeResolutionUs = isTimed ? FlowRecord.MILLISECONDS : FlowRecord.SECONDS;
-    record.flags &= ~FlowRecord.HAS_TCP_SEQUENCE;
+    record.flags &= ~(FlowRecord.HAS_TCP_SEQUENCE | FlowRecord.REVERSE);
     record.tcpSequence = 0;
     record.sampleDetails = 0;
     return record;

@@ -8,10 +8,8 @@ import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.RecordColumns;
 import io.waveline.flow.SampleDetails;
 import io.waveline.window.MessageList;
-import java.util.Comparator;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the packet samples that one exporter took of one flow in a window into a flow record. */
@@ -54,29 +52,6 @@ public final class SampleJoiner {
   /** Returns whether the records of {@code message} are single packets, which are joined. */
   public static boolean hasPacketSamples(FlowMessage message) {
     return message.getProtocol() == ExportProtocol.SFLOW5 || message.hasSampleDetails();
-  }
-
-  /**
-   * Returns the IPFIX and NetFlow messages with packet samples, in the order for {@link
-   * #joinSamples}.
-   */
-  static MessageList selectPacketReports(MessageList messages) {
-    FlowMessage message = new FlowMessage();
-    MessageList reports = new MessageList();
-    IntStream.range(0, messages.mayHaveSampleDetails() ? messages.size() : 0)
-        .filter(
-            index ->
-                messages.getMessage(index, message).hasSampleDetails()
-                    && message.getProtocol() != ExportProtocol.SFLOW5)
-        .boxed()
-        .sorted(
-            Comparator.comparingInt(messages::getExporterSwitch)
-                .thenComparingLong(index -> messages.getMessage(index, message).hashId()))
-        .forEachOrdered(
-            index ->
-                reports.addMessage(
-                    messages.getMessage(index, message), messages.getExporterSwitch(index)));
-    return reports;
   }
 
   private static void writeFlows(

@@ -42,6 +42,8 @@ record PacketSection(boolean isFrame, OctetField field) {
         record.flags &= ~FlowRecord.HAS_TCP_SEQUENCE;
         record.tcpSequence = 0;
         record.sampleDetails = 0;
+      } else {
+        writer.markPacketReports();
       }
       writer.addRecord(record);
     }
