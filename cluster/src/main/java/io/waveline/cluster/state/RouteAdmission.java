@@ -208,8 +208,8 @@ public final class RouteAdmission {
         new Command.AppendRoutes(
             request.batch().getWatermarkMs(), request.payload(), request.regions(), fabricRegions);
     Optional<String> refusal =
-        findTimeError(request.batch(), request.isFutureDataset())
-            .or(() -> findRegionError(command));
+        findTimeError(request.batch(), request.isFutureDataset()).or(() -> findSizeError(command));
+    Optional<String> regionError = findRegionError(command);
     Consumer<CommandResult> onResult =
         result ->
             request
@@ -218,6 +218,11 @@ public final class RouteAdmission {
     WriterStamp stamp = request.submission().stamp();
     if (refusal.isPresent()) {
       request.callback().accept(Outcome.ofRefusal(refusal.get()));
+    } else if (regionError.isPresent() && request.submission().toleratesInventoryMismatch(state)) {
+      LOG.warn("a route feed waits for the inventory: {}", regionError.get());
+      request.callback().accept(Outcome.ofRetry(regionError.get()));
+    } else if (regionError.isPresent()) {
+      request.callback().accept(Outcome.ofRefusal(regionError.get()));
     } else if (dependsOnDeviatingClock(request)) {
       onResult.accept(CommandResult.UNKNOWN);
     } else if (stamp != null && stamp.isStatusRequest()) {
@@ -316,12 +321,16 @@ public final class RouteAdmission {
                 .formatted(timeMs, timeMs - nowMs, MAX_LEAD_MS));
   }
 
-  private Optional<String> findRegionError(Command.AppendRoutes command) {
+  private static Optional<String> findSizeError(Command.AppendRoutes command) {
     if (command.encode().length > ControlLog.MAX_COMMAND_BYTES) {
       return Optional.of(
           "the names of %d regions exceed %d bytes; send one feed for the whole fabric"
               .formatted(command.fabricRegions().size(), ControlLog.MAX_COMMAND_BYTES));
     }
+    return Optional.empty();
+  }
+
+  private Optional<String> findRegionError(Command.AppendRoutes command) {
     return command.regions().stream()
         .filter(region -> !routing.getFeedRegions().isKnown(region))
         .findFirst()

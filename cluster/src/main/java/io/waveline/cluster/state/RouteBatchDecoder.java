@@ -52,6 +52,9 @@ final class RouteBatchDecoder {
   /** Updates that were stated earlier belong to a topology that has been discarded. */
   private final long retainedFromMs;
 
+  /** See {@link RouteSubmission#toleratesInventoryMismatch}. */
+  private final boolean toleratesMismatch;
+
   private final BitSet mismatchedRows = new BitSet();
 
   /** The updates of switches that belong to another route feed than the submission's. */
@@ -74,6 +77,7 @@ final class RouteBatchDecoder {
     this.submission = submission;
     this.onDecoded = onDecoded;
     this.onRejected = onRejected;
+    toleratesMismatch = submission.toleratesInventoryMismatch(state);
     retainedFromMs =
         state.hasTopology() ? state.getRetainedTopologies().firstKey() : Long.MAX_VALUE;
     if (state.hasTopology()) {
@@ -181,7 +185,7 @@ final class RouteBatchDecoder {
           switch (mismatch.defect()) {
             case UNKNOWN_DEVICE -> true;
             case SOME_NEXT_HOPS_UNKNOWN, UNKNOWN_DESTINATION -> submission.isStream();
-            case UNKNOWN_REGION, ALL_NEXT_HOPS_UNKNOWN -> false;
+            case UNKNOWN_REGION, ALL_NEXT_HOPS_UNKNOWN -> toleratesMismatch;
           };
       if (!isTolerated) {
         throw new InvalidInputException(

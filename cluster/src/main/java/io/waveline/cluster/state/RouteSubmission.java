@@ -34,4 +34,12 @@ public record RouteSubmission(
   boolean isStream() {
     return source == Source.STREAM;
   }
+
+  /**
+   * A restored cluster has the inventory of its backup until the operator loads the present one, so
+   * no difference from it may end a stream.
+   */
+  boolean toleratesInventoryMismatch(ClusterState state) {
+    return isStream() && state.isRestored();
+  }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** The updates that an update with an earlier time can still precede, in order of arrival. */
@@ -65,6 +66,10 @@ final class PendingUpdates {
   /** Dates the updates after {@code limitMs} at {@code timeMs}. */
   void moveUpdates(long limitMs, long timeMs) {
     replaceBatches(batch -> batch.moveTimes(limitMs, timeMs));
+  }
+
+  void forEachUpdate(Consumer<RouteUpdate> consumer) {
+    entries.forEach(entry -> entry.batch().getUpdates().forEach(consumer));
   }
 
   long estimateHeapBytes() {

@@ -24,7 +24,8 @@ final class ReleasedHistoryFormats {
       int version,
       long retainedFromMs,
       Map<String, DeviceRoutes> routes,
-      StatedRoutes stated) {
+      StatedRoutes stated,
+      ReleasedLogReplay replay) {
     long appliedThroughMs = Math.max(stated.getWatermarkMs(), stated.getWatermarkMs() + 1);
     stated.pendingUpdates.addBatch(removeChangesAfter(appliedThroughMs, routes));
     if (version >= 2) {
@@ -41,15 +42,22 @@ final class ReleasedHistoryFormats {
         stated.getTable(name).putEntry(prefix, new StatedTable.Entry(timeMs, nextHops));
       }
     }
+    boolean hasAllTimes = false;
     if (version >= 3) {
       stated.pendingUpdates.restoreFrom(reader);
-      skipRestoreState(reader);
+      hasAllTimes = reader.readBoolean();
+      replay.tableDetector = reader.readBoolean() ? FullTableDetector.readFrom(reader) : null;
       stated.nextWithdrawalCheckMs = reader.readLong();
       for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
         stated.getTable(reader.readString()).recordDiscardedBefore(reader.readLong());
       }
     }
-    routes.forEach((name, rows) -> addMissingEntries(rows, retainedFromMs, stated.getTable(name)));
+    if (hasAllTimes) {
+      routes.forEach((name, rows) -> addRewoundEntries(rows, stated.getTable(name)));
+    } else {
+      routes.forEach(
+          (name, rows) -> addMissingEntries(rows, retainedFromMs, stated.getTable(name)));
+    }
     if (version >= 4) {
       stated.readTies(reader);
     }
@@ -71,6 +79,18 @@ final class ReleasedHistoryFormats {
     return RouteBatch.of(updates, timeMs);
   }
 
+  /** A rewind removed the stated times after it, so that any update replaces those routes. */
+  private static void addRewoundEntries(DeviceRoutes rows, StatedTable table) {
+    DeviceRoutes latest = rows.slice(Long.MAX_VALUE, Long.MAX_VALUE);
+    for (int row = 0; row < latest.size(); row++) {
+      if (!table.hasEntry(latest.prefixes[row])) {
+        table.putEntry(
+            latest.prefixes[row],
+            new StatedTable.Entry(StatedTable.OLDEST_TIME_MS, latest.nextHops[row]));
+      }
+    }
+  }
+
   /** The first release applied each update at its stated time, and stored no other time. */
   private static void addMissingEntries(DeviceRoutes rows, long retainedFromMs, StatedTable table) {
     for (int row = rows.size() - 1; row >= 0; row--) {
@@ -80,25 +100,6 @@ final class ReleasedHistoryFormats {
         if (!rows.nextHops[row].equals(NextHops.WITHDRAWN)) {
           table.recordDiscardedBefore(retainedFromMs + 1);
         }
-      }
-    }
-  }
-
-  /** Skips the lines that were candidates for full tables; they have taken effect as changes. */
-  private static void skipRestoreState(BinaryReader reader) {
-    reader.readBoolean();
-    if (!reader.readBoolean()) {
-      return;
-    }
-    reader.readList(BinaryReader::readString);
-    for (int scopeCount = reader.readVarInt(); scopeCount > 0; scopeCount--) {
-      reader.readString();
-      for (int tableCount = reader.readVarInt(); tableCount > 0; tableCount--) {
-        reader.readString();
-        reader.readLong();
-        reader.readBoolean();
-        reader.readBoolean();
-        reader.readBytes();
       }
     }
   }

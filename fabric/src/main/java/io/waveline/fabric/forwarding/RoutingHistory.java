@@ -31,6 +31,7 @@ public final class RoutingHistory {
   private final FeedOutages outages = new FeedOutages();
   private final FeedAssignments assignments = new FeedAssignments();
   private final RecentRequests recentRequests = new RecentRequests();
+  private final ReleasedLogReplay releasedLog = new ReleasedLogReplay(stated);
   private long maxHeapBytes;
   private long retainedFromMs = Long.MIN_VALUE;
   private @Nullable ViewCompiler compiler;
@@ -69,7 +70,7 @@ public final class RoutingHistory {
     Map<String, DeviceRoutes> routes = readRoutes(reader);
     if (version < VERSION) {
       ReleasedHistoryFormats.readStatedRoutes(
-          reader, version, history.retainedFromMs, routes, history.stated);
+          reader, version, history.retainedFromMs, routes, history.stated, history.releasedLog);
     } else {
       history.stated.restoreFrom(reader);
       history.outages.restoreFrom(reader);
@@ -148,8 +149,11 @@ public final class RoutingHistory {
   public void addUpdates(RouteBatch batch) {
     maxHeapBytes += batch.getColumns().estimateHeapBytes();
     boolean mayBeRepeat = recentRequests.recordRequest(batch.getRequestDigest());
+    RouteBatch converted = releasedLog.convertBatch(batch);
     stated.addUpdates(
-        mayBeRepeat ? batch : new RouteBatch(batch.getColumns(), batch.getWatermarkMs()));
+        mayBeRepeat
+            ? converted
+            : new RouteBatch(converted.getColumns(), converted.getWatermarkMs()));
   }
 
   public void advanceWatermark(long timeMs) {
@@ -187,12 +191,15 @@ public final class RoutingHistory {
   public void markRestored() {
     long watermarkMs = getWatermarkMs();
     rewindWatermark(watermarkMs);
-    addUpdates(
+    releasedLog.recordRestore(stated.listDeviceNames().stream().map(this::getSlot).toList());
+    RouteBatch resets =
         RouteBatch.of(
             stated.listDeviceNames().stream()
                 .map(name -> RouteUpdate.createMark(RouteUpdate.Kind.RESET, watermarkMs + 1, name))
                 .toList(),
-            watermarkMs));
+            watermarkMs);
+    maxHeapBytes += resets.getColumns().estimateHeapBytes();
+    stated.addUpdates(resets);
   }
 
   /**

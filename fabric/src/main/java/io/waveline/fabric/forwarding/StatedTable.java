@@ -30,7 +30,7 @@ final class StatedTable {
   private static final long STALE_TIME_MS = Long.MIN_VALUE;
 
   /** The stated time of a valid entry that any update replaces. */
-  private static final long OLDEST_TIME_MS = Long.MIN_VALUE + 1;
+  static final long OLDEST_TIME_MS = Long.MIN_VALUE + 1;
 
   /**
    * A route or a withdrawal.
@@ -178,6 +178,26 @@ final class StatedTable {
     discardedBeforeMs = Math.min(discardedBeforeMs, timeMs + 1);
   }
 
+  /** Returns the sorted prefixes that have had no update since a restore or a reset. */
+  List<Prefix> listStalePrefixes() {
+    return entries.keySet().stream()
+        .filter(prefix -> getEntry(prefix).statedTimeMs() == STALE_TIME_MS)
+        .sorted()
+        .toList();
+  }
+
+  /** Ends a reset, with {@code routes} known but not stated since. */
+  void putStaleEntries(Map<Prefix, NextHops> routes) {
+    isReset = false;
+    routes.forEach((prefix, nextHops) -> putEntry(prefix, new Entry(STALE_TIME_MS, nextHops)));
+  }
+
+  void confirmStaleEntries() {
+    listStalePrefixes()
+        .forEach(
+            prefix -> putEntry(prefix, new Entry(OLDEST_TIME_MS, getEntry(prefix).nextHops())));
+  }
+
   long countWithdrawals() {
     return entries.values().stream().filter(Entry::isWithdrawal).count();
   }
@@ -207,6 +227,10 @@ final class StatedTable {
   Entry getEntry(Prefix prefix) {
     Entry entry = entries.get(prefix);
     return entry == null ? new Entry(NO_TIME, NextHops.WITHDRAWN) : entry;
+  }
+
+  boolean hasEntries() {
+    return !entries.isEmpty();
   }
 
   boolean hasEntry(Prefix prefix) {
@@ -254,7 +278,9 @@ final class StatedTable {
     long statedTimeMs = update.statedTimeMs();
     boolean isTie = statedTimeMs == current.statedTimeMs();
     if (statedTimeMs < Math.max(snapshotTimeMs, current.statedTimeMs())
-        || (isTie && update.tieWatermarkMs() < current.tieWatermarkMs())) {
+        || (isTie
+            && statedTimeMs != OLDEST_TIME_MS
+            && update.tieWatermarkMs() < current.tieWatermarkMs())) {
       return;
     }
     NextHops nextHops = update.nextHops();

@@ -19,7 +19,7 @@ import java.util.function.Predicate;
  * (empty when there are no updates). The digest of an unnumbered request follows.
  */
 public final class RouteBatch {
-  /** Version 1 lacks the stated times, and version 2 the marks. */
+  /** See {@link BatchFormat}. */
   private static final int VERSION = 3;
 
   /** In place of the digest of a batch that cannot be a repeat. */
@@ -28,15 +28,18 @@ public final class RouteBatch {
   private final RouteColumns columns;
   private final long watermarkMs;
   private final long requestDigest;
+  private final BatchFormat format;
 
   public RouteBatch(RouteColumns columns, long watermarkMs) {
-    this(columns, watermarkMs, NO_REQUEST_DIGEST);
+    this(columns, watermarkMs, NO_REQUEST_DIGEST, BatchFormat.CURRENT);
   }
 
-  private RouteBatch(RouteColumns columns, long watermarkMs, long requestDigest) {
+  private RouteBatch(
+      RouteColumns columns, long watermarkMs, long requestDigest, BatchFormat format) {
     this.columns = columns;
     this.watermarkMs = watermarkMs;
     this.requestDigest = requestDigest;
+    this.format = format;
   }
 
   public static RouteBatch of(List<RouteUpdate> updates, long watermarkMs) {
@@ -78,9 +81,13 @@ public final class RouteBatch {
     if (version >= 3) {
       columns.readKinds(body);
     }
-    // In version 2, the name of the feed may follow instead.
+    BatchFormat format =
+        version == 2 && reader.getRemaining() > 0
+            ? new BatchFormat(version, reader.readString(), reader.readVarInt())
+            : new BatchFormat(version, "", 0);
     boolean hasDigest = version >= 3 && reader.getRemaining() > 0;
-    return new RouteBatch(columns, watermarkMs, hasDigest ? reader.readLong() : NO_REQUEST_DIGEST);
+    return new RouteBatch(
+        columns, watermarkMs, hasDigest ? reader.readLong() : NO_REQUEST_DIGEST, format);
   }
 
   public byte[] encode() {
@@ -99,6 +106,10 @@ public final class RouteBatch {
   /** See {@link #encodeUnnumbered}. */
   public long getRequestDigest() {
     return requestDigest;
+  }
+
+  public BatchFormat getFormat() {
+    return format;
   }
 
   private BinaryWriter encodeContent() {
@@ -136,18 +147,19 @@ public final class RouteBatch {
   public RouteBatch selectUpdates(LongPredicate isSelected, long newWatermarkMs) {
     List<Long> timesMs = columns.timesMs.getDictionary();
     if (timesMs.stream().allMatch(isSelected::test)) {
-      return new RouteBatch(columns, newWatermarkMs, requestDigest);
+      return new RouteBatch(columns, newWatermarkMs, requestDigest, format);
     }
     return new RouteBatch(
         filterUpdates(update -> isSelected.test(update.timeMs())).columns,
         newWatermarkMs,
-        requestDigest);
+        requestDigest,
+        format);
   }
 
   public RouteBatch filterUpdates(Predicate<RouteUpdate> isSelected) {
     RouteColumns selected = new RouteColumns();
     getUpdates().stream().filter(isSelected).forEach(selected::add);
-    return new RouteBatch(selected, watermarkMs, requestDigest);
+    return new RouteBatch(selected, watermarkMs, requestDigest, format);
   }
 
   /** Replaces each mark of a region with marks of the switches that {@code listSwitches} names. */
@@ -182,7 +194,8 @@ public final class RouteBatch {
               ? update
               : update.withTimes(timeMs, Math.min(timeMs, update.statedTimeMs())));
     }
-    return new RouteBatch(moved, watermarkMs <= limitMs ? watermarkMs : timeMs, requestDigest);
+    return new RouteBatch(
+        moved, watermarkMs <= limitMs ? watermarkMs : timeMs, requestDigest, format);
   }
 
   public List<String> getDeviceNames() {
