@@ -90,23 +90,29 @@ public final class SwitchFeed {
     reportLoss(SwitchState.DISCONNECTED, "it has no address in devices.csv or under addresses");
   }
 
-  /** Sends the table's changes since the previous call, as one step at {@code timeMs}. */
-  public void commitChanges(long timeMs) {
+  /**
+   * Sends the table's changes since the previous call, as one step at {@code timeMs}. Returns
+   * whether a known route has changed.
+   */
+  public boolean commitChanges(long timeMs) {
     if (state != SwitchState.KNOWN) {
       table.discardChanges();
-      return;
+      return false;
     }
+    int previousCount = pendingUpdates.size();
     table.drainChanges(
         ports,
         (prefix, nextHops) -> {
           latestTimeMs = Math.max(latestTimeMs, timeMs);
           addRoute(prefix, nextHops);
         });
+    boolean hasChanged = pendingUpdates.size() > previousCount;
     maxRouteCount = Math.max(maxRouteCount, table.getRouteCount());
     if (pendingUpdates.size() > 2L * maxRouteCount + MAX_EXCESS_UPDATE_COUNT) {
       markUnknown(SwitchState.SYNCHRONIZING);
       markKnown(timeMs);
     }
+    return hasChanged;
   }
 
   /** Returns the reason of the latest loss, unless the routes have been known since. */

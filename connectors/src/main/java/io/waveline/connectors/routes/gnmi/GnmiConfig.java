@@ -82,6 +82,10 @@ public record GnmiConfig(
     return !"".equals(heartbeatPath);
   }
 
+  String getHeartbeatPath() {
+    return requireNonNullElse(heartbeatPath, "/system/state/hostname");
+  }
+
   Gnmi.SubscribeRequest createRequest(String switchName, long heartbeatIntervalS) {
     Gnmi.SubscriptionList.Builder list =
         Gnmi.SubscriptionList.newBuilder()
@@ -102,7 +106,7 @@ public record GnmiConfig(
           .putKey("name", "*");
     }
     if (hasHeartbeat()) {
-      addSubscription(list, requireNonNullElse(heartbeatPath, "/system/state/hostname"))
+      addSubscription(list, getHeartbeatPath())
           .setMode(Gnmi.SubscriptionMode.SAMPLE)
           .setSampleInterval(TimeUnit.SECONDS.toNanos(heartbeatIntervalS));
     }

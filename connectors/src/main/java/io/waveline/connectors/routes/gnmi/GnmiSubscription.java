@@ -23,12 +23,15 @@ import tools.jackson.core.JacksonException;
 /**
  * Subscribes to one switch, and does so again after any failure. Its routes are known from the
  * {@code sync_response} on, while the timestamps of its notifications stay ahead of the watermark.
- * A sampled leaf serves as a heartbeat, so a stalled agent and a backlog are both noticed.
+ * A sampled leaf serves as a heartbeat, so a stalled agent and a backlog are both noticed. After a
+ * gap in the stream or a late route change, only the table of a new subscription is trusted.
  */
 final class GnmiSubscription {
   private static final long MIN_RETRY_DELAY_MS = 500;
   private static final long MAX_RETRY_DELAY_MS = 30_000;
   private static final long MAX_IDLE_MS = 60_000;
+  private static final String INTERRUPTION_REASON =
+      "its stream was interrupted, so deletions may be missing";
 
   private final SwitchFeed feed;
   private final GnmiConfig config;
@@ -122,6 +125,8 @@ final class GnmiSubscription {
     private boolean hasSyncResponse;
     private long receivedMs = startMs;
     private long latestTimestampMs = Long.MIN_VALUE;
+    private long heartbeatTimestampNs = Long.MIN_VALUE;
+    private boolean hasBeenKnown;
 
     ActiveCall(
         ClientCall<Gnmi.SubscribeRequest, Gnmi.SubscribeResponse> call,
@@ -135,6 +140,13 @@ final class GnmiSubscription {
     @Override
     public void onMessage(Gnmi.SubscribeResponse response) {
       if (!equals(activeCall)) {
+        return;
+      }
+      // A gateway that has lost the switch sends its next table without the deletions in between.
+      if (hasSyncResponse
+          && ((config.hasHeartbeat() && receivedMs < loop.getConfirmedMs())
+              || (response.getSyncResponse() && hasBeenKnown && config.target() != null))) {
+        retryCall(INTERRUPTION_REASON);
         return;
       }
       receivedMs = System.currentTimeMillis();
@@ -182,11 +194,12 @@ final class GnmiSubscription {
       if (config.hasHeartbeat() && latestTimestampMs < watermarkMs) {
         reportLossOnce(
             SwitchState.SILENT,
-            "its latest notification is older than timeout_s; check its clock, and that it samples heartbeat_path");
+            "its latest notification is older than timeout_s; check its clock, and that it samples heartbeat_path with the time of sending");
       } else if (!aft.isSynchronized()) {
         reportLossOnce(SwitchState.SYNCHRONIZING, "a leaf of afts/state-synced is false");
       } else {
         feed.markKnown(receivedMs);
+        hasBeenKnown = true;
         // A switch that fails soon after each table keeps its longer delay.
         retryDelayMs = receivedMs - startMs > retryDelayMs ? MIN_RETRY_DELAY_MS : retryDelayMs;
       }
@@ -207,8 +220,35 @@ final class GnmiSubscription {
       }
       long timeMs =
           Math.min(receivedMs, TimeUnit.NANOSECONDS.toMillis(notification.getTimestamp()));
-      latestTimestampMs = Math.max(latestTimestampMs, timeMs);
-      feed.commitChanges(timeMs);
+      long aliveMs = recordHeartbeat(notification) ? receivedMs : timeMs;
+      boolean hasGap =
+          config.hasHeartbeat()
+              && hasBeenKnown
+              && aliveMs - latestTimestampMs > 1_000L * loop.getTimeoutS();
+      latestTimestampMs = Math.max(latestTimestampMs, aliveMs);
+      if (hasGap) {
+        retryCall(INTERRUPTION_REASON);
+      } else if (feed.commitChanges(timeMs) && timeMs <= loop.getConfirmedMs()) {
+        // Each path may have a queue of its own, so the heartbeat does not show this backlog.
+        retryCall(
+            "a route change arrived %d ms after its timestamp, which exceeds timeout_s"
+                .formatted(receivedMs - timeMs));
+      }
+    }
+
+    /**
+     * Returns whether the notification is a heartbeat whose timestamp is that of its value's last
+     * change. Only a switch proves by that to be alive: a gateway may be sampling its cache.
+     */
+    private boolean recordHeartbeat(Gnmi.Notification notification) {
+      if (!config.hasHeartbeat()
+          || config.target() != null
+          || !NotificationReader.updatesPath(notification, config.getHeartbeatPath())) {
+        return false;
+      }
+      boolean isRepeated = notification.getTimestamp() == heartbeatTimestampNs;
+      heartbeatTimestampNs = notification.getTimestamp();
+      return isRepeated;
     }
   }
 }

@@ -40,6 +40,23 @@ final class NotificationReader {
     tree.flushChanges();
   }
 
+  /** Returns whether an update is at, above or below {@code keylessPath}, such as {@code /a/b}. */
+  static boolean updatesPath(Gnmi.Notification notification, String keylessPath) {
+    List<String> expected =
+        Stream.of(keylessPath.substring(1).split("/", -1))
+            .map(NotificationReader::stripModule)
+            .toList();
+    return notification.getUpdateList().stream()
+        .map(
+            update ->
+                Stream.of(notification.getPrefix(), update.getPath())
+                    .flatMap(path -> path.getElemList().stream())
+                    .limit(expected.size())
+                    .map(element -> stripModule(element.getName()))
+                    .toList())
+        .anyMatch(names -> KeyedList.startsWith(expected, names));
+  }
+
   private static void applyValue(List<String> path, Gnmi.TypedValue value, AftTree tree) {
     switch (value.getValueCase()) {
       case STRING_VAL -> tree.putLeaf(path, value.getStringVal());

@@ -30,6 +30,10 @@ final class FakeGnmiServer implements AutoCloseable {
     volatile Gnmi.SubscriptionList request;
     volatile boolean sendsHeartbeats = true;
     volatile long clockOffsetMs;
+
+    /** Unless it is 0, every heartbeat has this timestamp. */
+    volatile long heartbeatTimeMs;
+
     private boolean isClosed;
 
     Subscriber(ServerCall<Gnmi.SubscribeRequest, Gnmi.SubscribeResponse> call) {
@@ -46,8 +50,11 @@ final class FakeGnmiServer implements AutoCloseable {
     }
 
     void sendNotification(Gnmi.Notification.Builder notification) {
-      notification.setTimestamp(
-          TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() + clockOffsetMs));
+      sendNotification(notification, System.currentTimeMillis() + clockOffsetMs);
+    }
+
+    void sendNotification(Gnmi.Notification.Builder notification, long timeMs) {
+      notification.setTimestamp(TimeUnit.MILLISECONDS.toNanos(timeMs));
       sendResponse(Gnmi.SubscribeResponse.newBuilder().setUpdate(notification));
     }
 
@@ -67,8 +74,11 @@ final class FakeGnmiServer implements AutoCloseable {
     }
 
     private void sendHeartbeat() {
-      if (sendsHeartbeats) {
-        sendNotification(createLeaves("system/state", "hostname leaf"));
+      Gnmi.Notification.Builder heartbeat = createLeaves("system/state", "hostname leaf");
+      if (sendsHeartbeats && heartbeatTimeMs != 0) {
+        sendNotification(heartbeat, heartbeatTimeMs);
+      } else if (sendsHeartbeats) {
+        sendNotification(heartbeat);
       }
     }
   }

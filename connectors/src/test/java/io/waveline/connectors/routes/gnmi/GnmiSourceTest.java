@@ -150,6 +150,59 @@ final class GnmiSourceTest {
   }
 
   @Test
+  void lateRouteChangeMakesTheSwitchUnknownAlthoughItsHeartbeatIsOnTime() throws Exception {
+    Subscriber subscriber = synchronizeRoutes(startPlaintext());
+
+    subscriber.sendNotification(
+        createLeaves(AFT_PATH).addDelete(parsePath(ROUTE)), System.currentTimeMillis() - 15_000);
+
+    feed.waitForLoss("a route change arrived \\d+ ms after its timestamp");
+    synchronizeRoutes(server.awaitSubscriber());
+  }
+
+  /** During the outage, the gateway is silent or repeats the last heartbeat from its cache. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tableIsReadAgainAfterAGatewayHasLostTheSwitch(boolean samplesCache) throws Exception {
+    Subscriber subscriber = synchronizeRoutes(startGateway());
+
+    long outageMs = System.currentTimeMillis();
+    subscriber.heartbeatTimeMs = outageMs;
+    subscriber.sendsHeartbeats = samplesCache;
+    feed.waitUntil(() -> loop.computeValue(loop::getConfirmedMs) > outageMs + 500);
+    feed.waitForUnknown(SwitchState.SILENT);
+    subscriber.heartbeatTimeMs = 0;
+    subscriber.sendsHeartbeats = true;
+
+    feed.waitForLoss("interrupted");
+    server.awaitSubscriber().sendSyncResponse();
+    feed.waitForRoutes(Map.of());
+  }
+
+  @Test
+  void tableIsReadAgainAfterASecondSyncResponseOfAGateway() throws Exception {
+    synchronizeRoutes(startGateway()).sendSyncResponse();
+
+    feed.waitForLoss("interrupted");
+    synchronizeRoutes(server.awaitSubscriber());
+  }
+
+  @Test
+  void heartbeatWithTheTimeOfItsLastChangeCountsWhenItArrives() throws Exception {
+    Subscriber subscriber = startPlaintext();
+    long bootMs = System.currentTimeMillis() - 86_400_000;
+    subscriber.heartbeatTimeMs = bootMs;
+    feed.waitUntil(() -> loop.computeValue(loop::getPolledMs) > bootMs + 86_401_000);
+
+    subscriber.sendNotification(createInitialLeaves(), bootMs);
+    subscriber.sendSyncResponse();
+
+    feed.waitForRoutes(INITIAL_ROUTES);
+    subscriber.sendsHeartbeats = false;
+    feed.waitForUnknown(SwitchState.SILENT);
+  }
+
+  @Test
   void subscribesAgainAfterErrorsAndARestart() throws Exception {
     synchronizeRoutes(startPlaintext())
         .closeCall(Status.RESOURCE_EXHAUSTED.withDescription("too slow"));
@@ -209,6 +262,12 @@ final class GnmiSourceTest {
 
   private Subscriber startPlaintext() throws Exception {
     startSource(InsecureServerCredentials.create(), "plaintext: true", "secret");
+    return server.awaitSubscriber();
+  }
+
+  private Subscriber startGateway() throws Exception {
+    startSource(
+        InsecureServerCredentials.create(), "plaintext: true\ntarget: '{switch}'", "secret");
     return server.awaitSubscriber();
   }
 
