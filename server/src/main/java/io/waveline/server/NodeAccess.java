@@ -4,6 +4,7 @@ import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.archive.ArchiveReader;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
+import io.waveline.cluster.state.FenceLimiter;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.Topology;
 import io.waveline.runtime.EventLoop;
@@ -105,6 +106,13 @@ public final class NodeAccess {
 
   public boolean commit(Command command) {
     return commit((node, callback) -> node.getStateLog().propose(command, callback));
+  }
+
+  /** Blocks until a request may fence the attempt; see {@link FenceLimiter}. */
+  public void awaitFenceAdmission() {
+    this.<Boolean>await(
+        (analyzer, callback) ->
+            analyzer.getStateLog().getFenceLimiter().runWhenAdmitted(() -> callback.accept(true)));
   }
 
   public static CommandResult requireKnown(CommandResult result) {

@@ -82,6 +82,9 @@ public final class ClusterState {
   private long changeCount;
   private long largeRouteBytes;
 
+  /** Counts the fences that this process has applied. It is no part of the replicated state. */
+  private long fenceCount;
+
   /** The time of the latest {@link Command.Restore}, or 0. */
   private long restoreMs;
 
@@ -114,6 +117,10 @@ public final class ClusterState {
    */
   public boolean isAttemptFenced() {
     return attemptFenced;
+  }
+
+  long getFenceCount() {
+    return fenceCount;
   }
 
   public SortedSet<String> getSenders() {
@@ -544,9 +551,23 @@ public final class ClusterState {
     };
   }
 
-  /** No node has the context of a window that starts after the routing watermark. */
+  /**
+   * Returns whether a change of maintenance from {@code timeMs} on fences the attempt. No node has
+   * the context of a window that starts after the routing watermark.
+   */
+  public boolean isFencedByMaintenanceFrom(long timeMs) {
+    return getEffectiveMs(timeMs) <= routes.getWatermarkMs();
+  }
+
   private void fenceWindowsFrom(long windowStartMs) {
-    attemptFenced |= windowStartMs <= routes.getWatermarkMs();
+    if (isFencedByMaintenanceFrom(windowStartMs)) {
+      fenceAttempt();
+    }
+  }
+
+  private void fenceAttempt() {
+    attemptFenced = true;
+    fenceCount++;
   }
 
   private long getEffectiveMs(long fromMs) {
@@ -565,7 +586,9 @@ public final class ClusterState {
     if (!hasTopology()) {
       return false;
     }
-    attemptFenced |= timeline.setValue(getEffectiveMs(fromMs), value);
+    if (timeline.setValue(getEffectiveMs(fromMs), value)) {
+      fenceAttempt();
+    }
     return true;
   }
 
@@ -606,7 +629,7 @@ public final class ClusterState {
       return false;
     }
     routes.rewindWatermark(timeMs);
-    attemptFenced = true;
+    fenceAttempt();
     return true;
   }
 

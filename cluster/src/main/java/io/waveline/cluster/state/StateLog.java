@@ -16,6 +16,7 @@ public final class StateLog {
   private final BlobStore blobs;
   private final ClusterState state;
   private final PeerClocks clocks;
+  private final FenceLimiter fenceLimiter;
 
   public StateLog(
       EventLoop loop,
@@ -28,11 +29,16 @@ public final class StateLog {
     this.controlLog = controlLog;
     this.blobs = blobs;
     this.state = state;
+    fenceLimiter = new FenceLimiter(loop, state);
     blobs.setRetainedBlobs(state::getRetainedBlobs);
   }
 
   public ClusterState getState() {
     return state;
+  }
+
+  public FenceLimiter getFenceLimiter() {
+    return fenceLimiter;
   }
 
   /** Proposes a command that names no blob. */

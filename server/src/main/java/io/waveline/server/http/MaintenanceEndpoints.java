@@ -65,11 +65,20 @@ public final class MaintenanceEndpoints {
     if (!period.getTarget().existsIn(LinkEndpoints.loadCurrentTopology(node))) {
       throw new NotFoundResponse("the topology has no " + period.getTarget());
     }
-    if (!node.commit(new Command.StartMaintenance(period))) {
+    awaitAdmission(period.startMs());
+    // A duration counts from the end of the wait.
+    Maintenance admitted = parseRequest(fields);
+    if (!node.commit(new Command.StartMaintenance(admitted))) {
       throw new ConflictResponse(
-          node.query(analyzer -> describeRefusal(period, analyzer.getState())));
+          node.query(analyzer -> describeRefusal(admitted, analyzer.getState())));
     }
-    sendView(context, period.id());
+    sendView(context, admitted.id());
+  }
+
+  private void awaitAdmission(long changeMs) {
+    if (node.query(analyzer -> analyzer.getState().isFencedByMaintenanceFrom(changeMs))) {
+      node.awaitFenceAdmission();
+    }
   }
 
   private Maintenance parseRequest(MaintenanceFields fields) {
@@ -125,6 +134,7 @@ public final class MaintenanceEndpoints {
                 analyzer.getState().getLastWindow() == null
                     ? 0
                     : getPresentMs(analyzer.getState()));
+    awaitAdmission(Windows.getEndMs(endMs - 1));
     if (!node.commit(new Command.EndMaintenance(id, endMs))) {
       throw createUnknownIdError(id);
     }

@@ -128,6 +128,7 @@ public final class TopologyEndpoints {
       synchronized (parserLock) {
         topology = EncodedTopology.of(Topology.parse(devices, links));
       }
+      node.awaitFenceAdmission();
       if (!node.commit(
           (analyzer, callback) -> analyzer.setTopology(topology, fromMs, revision, callback))) {
         throw createRevisionError(revision);
@@ -164,6 +165,7 @@ public final class TopologyEndpoints {
     Command change =
         new Command.SetSettings(Requests.readBody(context, AnalysisSettings.class), fromMs);
     long revision = requireRevision(context);
+    node.awaitFenceAdmission();
     if (!node.commit(new Command.ChangeAtRevision(revision, change))) {
       throw getRevision() == 0
           ? new ConflictResponse("settings can be changed once the cluster has a topology")
