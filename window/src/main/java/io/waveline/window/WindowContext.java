@@ -90,13 +90,16 @@ public record WindowContext(
     }
   }
 
-  /** Returns whether the contexts differ at most in the time at which their routes end. */
-  public boolean isSameWindow(WindowContext other) {
-    return startMs == other.startMs
-        && settings.equals(other.settings)
-        && maintenance.equals(other.maintenance)
-        && topology.getContentHash().equals(other.topology.getContentHash())
-        && previousTopology.getContentHash().equals(other.previousTopology.getContentHash());
+  /** Throws unless the contexts differ at most in the time at which their routes end. */
+  public void requireSameWindow(WindowContext other) {
+    if (startMs != other.startMs
+        || !settings.equals(other.settings)
+        || !maintenance.equals(other.maintenance)
+        || !topology.getContentHash().equals(other.topology.getContentHash())
+        || !previousTopology.getContentHash().equals(other.previousTopology.getContentHash())) {
+      throw new IllegalArgumentException(
+          "the new context of the window at " + startMs + " ms differs in more than its routes");
+    }
   }
 
   public long getEndMs() {

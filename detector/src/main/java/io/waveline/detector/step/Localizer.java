@@ -108,12 +108,7 @@ public final class Localizer {
 
   /** Replaces a partial context by one of the same window, topology and settings. */
   public void setContext(WindowContext newContext) {
-    if (!newContext.isSameWindow(context)) {
-      throw new IllegalArgumentException(
-          "the new context of the window at "
-              + context.startMs()
-              + " ms differs in more than its routes");
-    }
+    context.requireSameWindow(newContext);
     context = newContext;
     detector.setContext(context);
   }

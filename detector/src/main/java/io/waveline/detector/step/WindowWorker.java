@@ -16,10 +16,9 @@ import java.util.Optional;
  * depends on when batches, models and routes arrive. One thread at a time.
  */
 public final class WindowWorker {
-  private final CounterPool pool;
   private WindowContext context;
-  private Deduplicator deduplicator;
-  private ShardAnalysis analysis;
+  private final Deduplicator deduplicator;
+  private final ShardAnalysis analysis;
 
   /** The batches of the constructor, which are read once the model is known. */
   private List<byte[]> unreadBatches = List.of();
@@ -29,7 +28,6 @@ public final class WindowWorker {
   /** Creates a worker without messages. {@code context} may be partial. */
   public WindowWorker(WindowContext context, CounterPool pool) {
     this.context = context;
-    this.pool = pool;
     deduplicator = new Deduplicator(context);
     analysis = new ShardAnalysis(context, deduplicator.messages, pool);
   }
@@ -70,30 +68,19 @@ public final class WindowWorker {
     }
   }
 
-  /** Extends the routes. With another topology or other settings, the worker starts again. */
+  /** Extends the routes. The other inputs must be equal, because answers may have left already. */
   public void setContext(WindowContext newContext) {
-    if (newContext.isSameWindow(context)) {
-      if (newContext.routing().getToMs() > context.routing().getToMs()) {
-        context = newContext;
-        analysis.extendRoutes(context);
-        analysis.countReadyMessages();
-      }
-      return;
+    context.requireSameWindow(newContext);
+    if (newContext.routing().getToMs() > context.routing().getToMs()) {
+      context = newContext;
+      analysis.extendRoutes(context);
+      analysis.countReadyMessages();
     }
-    context = newContext;
-    List<FlowMessage> conflictingCopies = deduplicator.listDiscardedCopies();
-    MessageList messages = deduplicator.messages;
-    deduplicator = new Deduplicator(context);
-    conflictingCopies.forEach(deduplicator::addMessage);
-    for (int index = 0; index < messages.size(); index++) {
-      deduplicator.addMessage(messages.getMessage(index, new FlowMessage()));
-    }
-    analysis = new ShardAnalysis(context, deduplicator.messages, pool);
   }
 
   /**
    * Returns most of the first round's answer ahead of the query, if anything is counted yet. The
-   * caller must add it to the answers of that round, unless the topology or the settings change.
+   * caller must add it to the answers of that round.
    */
   public Optional<byte[]> takePartialSummary() {
     return analysis

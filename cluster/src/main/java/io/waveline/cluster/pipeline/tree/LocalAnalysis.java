@@ -43,8 +43,8 @@ final class LocalAnalysis {
   private LoadMeter meter = new LoadMeter();
   private @Nullable WindowContext context;
 
-  /** The inputs that the model and the workers refer to, or null if unknown. */
-  private final @Nullable WindowInputVersions inputVersions;
+  /** The inputs that both the model and the workers' context refer to, or null if unknown. */
+  private @Nullable WindowInputVersions inputVersions;
 
   private long attempt;
   private byte @Nullable [] model;
@@ -254,6 +254,10 @@ final class LocalAnalysis {
   private void setContext(WindowContext newContext) {
     if (workers.isEmpty()) {
       return;
+    }
+    // Maintenance can change without a fence until the window's first context is loaded.
+    if (!WindowInputVersions.of(services.state(), windowStartMs).equals(inputVersions)) {
+      inputVersions = null;
     }
     context = newContext;
     workers.values().forEach(worker -> worker.setContext(newContext));
