@@ -135,6 +135,34 @@ class ConsoleInvestigationTest {
     browser.assertFitsWidth(width);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"button", "time field", "step"})
+  void usesTheTypedHostsAndTheTypedTimeTogether(String control) throws Exception {
+    cluster.sendRoutes(122);
+    cluster.publishWindow(0);
+    cluster.publishWindow(1, raise("up1"));
+    cluster.nodes.publishWindow(2, recover("up1"));
+    cluster.publishGap(3, 120);
+    cluster.publishWindow(120);
+    openConsole(TestBrowser.DESKTOP_WIDTH);
+    browser.sendKeys(By.linkText("Paths"), Keys.ENTER);
+    browser.waitForText("Enter two hosts");
+    browser.sendKeys(By.name("source"), "web");
+    browser.sendKeys(By.name("destination"), "10.0.1.1");
+    browser.sendKeys(
+        By.name("time"), control.equals("step") ? "2023-11-14 22:14:25" : "2023-11-14 22:13:25");
+
+    browser.sendKeys(
+        switch (control) {
+          case "button" -> By.cssSelector("main button");
+          case "time field" -> By.name("time");
+          default -> By.cssSelector("[aria-label='1 minute earlier']");
+        },
+        Keys.ENTER);
+
+    browser.waitForText("Probably: link up1", "Showing 2023-11-14 22:13:25 UTC");
+  }
+
   private void openConsole(int width) throws Exception {
     browser.setWidth(width);
     browser.get("http://127.0.0.1:" + cluster.nodes.getHttpPort(0));

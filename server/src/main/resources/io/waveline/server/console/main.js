@@ -2,7 +2,7 @@ import { renderAdvisory } from "./advisory-page.js";
 import { describeFailure, getJson } from "./api.js";
 import { patchChildren } from "./dom-patch.js";
 import { renderDrains } from "./drains.js";
-import { createElement, getPageUrl, REFRESH_EVENT } from "./elements.js";
+import { createElement, REFRESH_EVENT } from "./elements.js";
 import { renderPod } from "./fabric-map.js";
 import { renderDevice, renderSearch } from "./fabric-pages.js";
 import { formatAge, formatClock } from "./format.js";
@@ -19,7 +19,7 @@ import { renderOverview } from "./overview-page.js";
 import { renderPaths } from "./paths-page.js";
 import { resetPaging } from "./tables.js";
 import { parseLocation } from "./time.js";
-import { resetTimeControl, showSelectedTime } from "./time-control.js";
+import { openPageAtTypedTime, resetTimeControl, showSelectedTime } from "./time-control.js";
 
 const REFRESH_PERIOD_MS = 5000;
 
@@ -97,7 +97,7 @@ async function renderPage() {
 searchForm.addEventListener("submit", (event) => {
   event.preventDefault();
   const query = String(new FormData(searchForm).get("query")).trim();
-  if (query !== "") location.hash = getPageUrl("search", { query });
+  if (query !== "") openPageAtTypedTime("search", { query });
 });
 addEventListener("hashchange", () => {
   resetPaging();

@@ -1,17 +1,12 @@
 import { ApiError, describeFailure, getJson } from "./api.js";
-import {
-  createElement,
-  createLinkAnchor,
-  createNote,
-  createSection,
-  getPageUrl,
-} from "./elements.js";
+import { createElement, createLinkAnchor, createNote, createSection } from "./elements.js";
 import { createFeedRow, FEED_HEADER } from "./events.js";
 import { formatPercent, formatTime } from "./format.js";
 import { compareStates, describeEnd, describeHealth } from "./links.js";
 import { createPathDiagram } from "./path-diagram.js";
 import { createPagedTable, createTable } from "./tables.js";
 import { addSelectedTime, getTimeUrl } from "./time.js";
+import { openPageAtTypedTime } from "./time-control.js";
 
 /** @type {Record<PathReport["conclusion"], Tone>} */
 const CONCLUSION_TONES = {
@@ -126,14 +121,14 @@ function createHostForm(hosts) {
   const destination = createInput("destination", "Destination host or address");
   const form = createElement(
     "form",
-    { "data-key": JSON.stringify(hosts) },
+    { "data-key": JSON.stringify(hosts), "data-parameters": "" },
     source,
     destination,
     createElement("button", { type: "submit" }, "Show the paths"),
   );
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    location.hash = getPageUrl("paths", {
+    openPageAtTypedTime("paths", {
       source: source.value.trim(),
       destination: destination.value.trim(),
     });

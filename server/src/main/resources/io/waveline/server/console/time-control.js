@@ -1,7 +1,7 @@
 import { patchChildren } from "./dom-patch.js";
 import { createElement, getPageUrl } from "./elements.js";
 import { formatAge, formatTime } from "./format.js";
-import { getSelectedMs, getTimeUrl } from "./time.js";
+import { getSelectedMs, getTimeUrl, parseLocation } from "./time.js";
 
 const form = /** @type {HTMLFormElement} */ (document.getElementById("time"));
 const input = /** @type {HTMLInputElement} */ (form.elements.namedItem("time"));
@@ -29,10 +29,55 @@ function parseTime(text) {
   return date === undefined && timeMs > Date.now() ? timeMs - 86_400_000 : timeMs;
 }
 
+/** @type {() => string} */
+function formatSelectedTime() {
+  const timeMs = getSelectedMs();
+  return timeMs === undefined ? "" : formatTime(timeMs);
+}
+
+/**
+ * Returns the time in the field, whether or not it was submitted, and undefined for the present.
+ * For an invalid text, it shows the error and returns NaN.
+ * @type {() => number | undefined}
+ */
+function readTypedMs() {
+  const text = input.value.trim();
+  if (text === formatSelectedTime()) return getSelectedMs();
+  const timeMs = text === "" ? undefined : parseTime(text);
+  if (Number.isNaN(timeMs)) {
+    input.setCustomValidity("Enter an age such as 10m, or a time such as 2027-01-07 15:00 in UTC.");
+    input.reportValidity();
+  }
+  return timeMs;
+}
+
+/**
+ * Opens a page at the time in the field, unless that is invalid.
+ * @type {(page: string, parameters: Record<string, string>) => void}
+ */
+export function openPageAtTypedTime(page, parameters) {
+  const timeMs = readTypedMs();
+  if (Number.isNaN(timeMs)) return;
+  location.hash = getTimeUrl(timeMs, [`/${page}`, new URLSearchParams(parameters)]);
+}
+
+/**
+ * Keeps what is typed into a form of the page's parameters.
+ * @type {(timeMs: number | undefined) => void}
+ */
+function selectTime(timeMs) {
+  if (Number.isNaN(timeMs)) return;
+  const [path, parameters] = parseLocation();
+  for (const field of document.querySelectorAll("form[data-parameters] input")) {
+    const { name, value } = /** @type {HTMLInputElement} */ (field);
+    parameters.set(name, value.trim());
+  }
+  location.hash = getTimeUrl(timeMs, [path, parameters]);
+}
+
 /** @type {() => void} */
 export function resetTimeControl() {
-  const timeMs = getSelectedMs();
-  input.value = timeMs === undefined ? "" : formatTime(timeMs);
+  input.value = formatSelectedTime();
   input.setCustomValidity("");
   for (const anchor of document.querySelectorAll("nav a")) {
     const [page = ""] = (anchor.getAttribute("href") ?? "").slice(2).split("?");
@@ -59,17 +104,11 @@ export function showSelectedTime(cluster) {
 input.addEventListener("input", () => input.setCustomValidity(""));
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  const timeMs = input.value.trim() === "" ? undefined : parseTime(input.value.trim());
-  if (Number.isNaN(timeMs)) {
-    input.setCustomValidity("Enter an age such as 10m, or a time such as 2027-01-07 15:00 in UTC.");
-    input.reportValidity();
-  } else {
-    location.hash = getTimeUrl(timeMs);
-  }
+  selectTime(readTypedMs());
 });
 for (const button of form.querySelectorAll("button")) {
   button.addEventListener("click", () => {
-    const timeMs = (getSelectedMs() ?? latestMs) + Number(button.value);
-    location.hash = getTimeUrl(timeMs < latestMs ? timeMs : undefined);
+    const timeMs = (readTypedMs() ?? latestMs) + Number(button.value);
+    selectTime(timeMs >= latestMs ? undefined : timeMs);
   });
 }

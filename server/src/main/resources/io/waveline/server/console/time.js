@@ -29,11 +29,10 @@ export function addSelectedTime(apiPath) {
 }
 
 /**
- * Returns the URL of the open page at `timeMs`, or at present.
- * @type {(timeMs?: number) => string}
+ * Returns the URL of a page, by default the open one, at `timeMs` or at present.
+ * @type {(timeMs?: number, page?: [path: string, parameters: URLSearchParams]) => string}
  */
-export function getTimeUrl(timeMs) {
-  const [path, parameters] = parseLocation();
+export function getTimeUrl(timeMs, [path, parameters] = parseLocation()) {
   parameters.delete("window_ms");
   parameters.delete("time_ms");
   if (timeMs !== undefined) parameters.set("time_ms", String(timeMs));
