@@ -12,6 +12,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Link edge0 has an alarm in windows 1 and 2 and from 4 on, and edge1 from 3 on. */
@@ -53,6 +55,17 @@ class PastStateTest {
     assertThat(alarmed.has("safe_to_drain")).isFalse();
     assertThat(cluster.get("/api/v1/links/edge0?window_ms=" + getStartMs(5)).statusCode())
         .isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alarms/open", "advisories/open", "links/edge0", "monitoring"})
+  void refusesAWindowThatIsNotPublished(String path) throws Exception {
+    String url = "/api/v1/" + path;
+    assertThat(cluster.get(url + "?window_ms=" + getStartMs(4)).statusCode()).isEqualTo(200);
+    assertThat(cluster.get(url + "?window_ms=" + getStartMs(5)).statusCode()).isEqualTo(404);
+    assertThat(cluster.get(url + "?time_ms=" + getStartMs(5)).statusCode()).isEqualTo(200);
+    assertThat(cluster.get(url + "?time_ms=" + getStartMs(11)).body())
+        .contains("is not published yet");
   }
 
   private List<String> listOpenAlarms(int window) throws Exception {

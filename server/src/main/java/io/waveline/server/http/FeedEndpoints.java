@@ -71,7 +71,7 @@ final class FeedEndpoints {
   }
 
   private void listOpenEvents(Context context) throws IOException {
-    OptionalLong timeMs = TimeSelection.findTimeMs(context);
+    OptionalLong timeMs = TimeSelection.findPublishedTimeMs(node, context);
     List<FeedEvent> events =
         timeMs.isEmpty()
             ? node.query(analyzer -> feed.getOpenEvents(analyzer.getState()))

@@ -39,18 +39,27 @@ final class TimeSelection {
 
   /** Returns empty if the request is for the present. */
   static Optional<PublishedWindow> findPastWindow(NodeAccess node, Context context) {
+    OptionalLong timeMs = findPublishedTimeMs(node, context);
+    return timeMs.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            node.query(analyzer -> requireWindow(analyzer.getState(), timeMs.getAsLong())));
+  }
+
+  /**
+   * Returns empty if the request is for the present, and refuses a window that is not published.
+   */
+  static OptionalLong findPublishedTimeMs(NodeAccess node, Context context) {
     OptionalLong timeMs = findTimeMs(context);
     if (timeMs.isEmpty()) {
-      return Optional.empty();
+      return timeMs;
     }
-    long maxDelayMs = context.queryParam("time_ms") == null ? 0 : MAX_PUBLICATION_DELAY_MS;
-    return node.query(
-        analyzer -> {
-          long delayMs = timeMs.getAsLong() - requireRetainedSpan(analyzer.getState()).toMs;
-          return delayMs >= 0 && delayMs < maxDelayMs
-              ? Optional.empty()
-              : Optional.of(requireWindow(analyzer.getState(), timeMs.getAsLong()));
-        });
+    RetainedSpan span = node.query(analyzer -> requireRetainedSpan(analyzer.getState()));
+    long delayMs = timeMs.getAsLong() - span.toMs;
+    if (delayMs >= (context.queryParam("time_ms") == null ? 0 : MAX_PUBLICATION_DELAY_MS)) {
+      throw new NotFoundResponse(describeAbsence(span, timeMs.getAsLong()));
+    }
+    return delayMs < 0 ? timeMs : OptionalLong.empty();
   }
 
   static RetainedSpan requireRetainedSpan(ClusterState state) {

@@ -585,7 +585,7 @@ components:
     After: {name: after, in: query, description: "Only events with a higher offset. If a restore has lost this offset, the first line is its RestoreEvent.", schema: {type: integer, default: 0}}
     Skip: {name: skip, in: query, description: Leaves out this many events from the start of the feed., schema: {type: integer, default: 0}}
     FeedLimit: {name: limit, in: query, description: No limit by default., schema: {type: integer, minimum: 0}}
-    OpenAt: {name: time_ms, in: query, description: "Selects the events that were open after the window with this time, however old, in order of offset. window_ms is a synonym.", schema: {type: integer}}
+    OpenAt: {name: time_ms, in: query, description: "Selects the events that were open after the window with this time, however old, in order of offset. A time up to 30 s after the latest window means the present, and a later one gets 404. window_ms is a synonym, but gets 404 for every window that is not published.", schema: {type: integer}}
     Time:
       name: time_ms
       in: query
