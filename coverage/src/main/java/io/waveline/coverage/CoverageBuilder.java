@@ -26,7 +26,8 @@ final class CoverageBuilder {
     int device;
     long recordCount;
     long droppedCount;
-    double lostRecords;
+    double measuredRecords;
+    double forecastRecords;
     long silentMs = Long.MAX_VALUE;
     boolean hasWorkingSource;
     boolean isReporting;
@@ -59,7 +60,8 @@ final class CoverageBuilder {
 
   private long recordCount;
   private long maintainedRecordCount;
-  private double missingRecords;
+  private double measuredRecords;
+  private double forecastRecords;
   private int reportingCount;
   private int silentCount;
 
@@ -70,8 +72,16 @@ final class CoverageBuilder {
     missingRecordsByDevice = new float[topology.getSwitchCount()];
   }
 
-  /** The sources of one exporter are added in a row. */
-  void addSource(ActivityModel model, ExporterObservation observation, double lostRecords) {
+  /**
+   * The sources of one exporter are added in a row.
+   *
+   * @param forecastRecords signed, so that its noise cancels over the exporters
+   */
+  void addSource(
+      ActivityModel model,
+      ExporterObservation observation,
+      double measuredRecords,
+      double forecastRecords) {
     if (totals == null || totals.address.compareTo(model.source.address()) != 0) {
       finishExporter();
       totals = new Totals(model.source.address());
@@ -79,16 +89,15 @@ final class CoverageBuilder {
     totals.device = observation.device;
     totals.recordCount += observation.recordCount;
     totals.droppedCount += observation.droppedSampleCount;
-    totals.lostRecords += lostRecords;
+    totals.measuredRecords += measuredRecords + (double) observation.droppedSampleCount;
+    totals.forecastRecords += forecastRecords;
     totals.isReporting |= observation.isReporting;
     totals.hasConstantSequence |= observation.hasConstantSequence;
     totals.hasIrregularSequence |= observation.hasIrregularSequence;
     totals.isLossy |=
         model.isSilent()
-            || (observation.isTruncated && lostRecords >= 1)
-            || observation.missingRecords
-                    + observation.outageRecords
-                    + (double) observation.droppedSampleCount
+            || (observation.isTruncated && measuredRecords + forecastRecords >= 1)
+            || measuredRecords + observation.outageRecords + (double) observation.droppedSampleCount
                 >= 1;
     totals.hasWorkingSource |= !model.isSilent() && !model.isIdle();
     if (model.isSilent()) {
@@ -106,9 +115,8 @@ final class CoverageBuilder {
       recordCountByDevice[totals.device] = (float) totals.recordCount;
       return;
     }
-    // One overloaded agent must not make the whole window incomplete, so it weighs at most double.
-    double missing =
-        totals.lostRecords + (double) Math.min(totals.droppedCount, totals.recordCount);
+    double missing = totals.measuredRecords + Math.max(0, totals.forecastRecords);
+
     addProblems(address, totals);
     boolean isSilent = totals.silentMs < Long.MAX_VALUE && !totals.hasWorkingSource;
     int device = totals.device;
@@ -117,10 +125,11 @@ final class CoverageBuilder {
             address,
             device,
             totals.recordCount,
-            Math.max(0, Math.round(missing)),
+            Math.round(missing),
             isSilent ? totals.silentMs : 0);
     recordCount += totals.recordCount;
-    missingRecords += missing;
+    measuredRecords += totals.measuredRecords;
+    forecastRecords += totals.forecastRecords;
     reportingCount += totals.isReporting ? 1 : 0;
     silentCount += isSilent ? 1 : 0;
     if (totals.isLossy) {
@@ -132,8 +141,7 @@ final class CoverageBuilder {
       seenDevices.set(device);
       constantSequenceSwitches.set(device, totals.hidesLoss());
       recordCountByDevice[device] = (float) totals.recordCount;
-      missingRecordsByDevice[device] =
-          (float) Math.max(0, totals.lostRecords + (double) totals.droppedCount);
+      missingRecordsByDevice[device] = (float) missing;
     }
   }
 
@@ -167,7 +175,8 @@ final class CoverageBuilder {
                         && !maintained.containsDevice(device)
                         && topology.getDevice(device).samplingMode() != SamplingMode.NONE)
             .toArray();
-    long missingRecordCount = Math.max(0, Math.round(missingRecords));
+    // No forecast reduces the measured loss.
+    long missingRecordCount = Math.round(measuredRecords + Math.max(0, forecastRecords));
     ExporterReport report =
         new ExporterReport(
             reportingCount,

@@ -96,20 +96,39 @@ public final class CoverageEstimator {
     for (int index = 0; index < exporters.size(); index++) {
       ActivityModel exporter = exporters.get(index);
       ExporterObservation observation = observations.get(index);
-      double missingRecords =
-          observation.missingRecords
-              + observation.hiddenLossRecords
+      double measuredRecords = measureLoss(exporter, observation);
+      double forecastRecords =
+          observation.hiddenLossRecords
               + exporter.estimateOutageRecords(observation, windowSecond)
               + (observation.hiddenLossRecords > 0
                   ? tails.get(index).getExpectedRecords()
                   : tails.get(index).getMissingRecords());
       forecast.learnVolume(exporter, observation, exporter.isLearnable(windowSecond));
       exporter.learn(observation, tails.get(index), windowSecond);
-      missingRecords += shortHistory.estimateRecords(exporter, observation, windowSecond);
-      builder.addSource(exporter, observation, missingRecords);
+      forecastRecords += shortHistory.estimateRecords(exporter, observation, windowSecond);
+      if (observation.refusedRecordCount > 0) {
+        // Refusals at the window's end also look like silence.
+        forecastRecords =
+            Math.max(0, forecastRecords + observation.missingRecords - measuredRecords);
+      }
+      builder.addSource(
+          exporter, observation, measuredRecords, observation.isRetired ? 0 : forecastRecords);
     }
     states.getStates().forEach(state -> state.removeExpired(context.settings()));
     return builder.build();
+  }
+
+  /** Returns the loss that gaps and refusals show. A refusal can leave a gap too. */
+  private static double measureLoss(ActivityModel model, ExporterObservation observation) {
+    double records = observation.missingRecords;
+    // An idle model has no forecast for the time of a long gap.
+    if (model.isIdle() && !observation.isDrained) {
+      records =
+          observation.messageCount > 0
+              ? records + observation.spreadGapRecords
+              : Math.max(records, observation.spreadGapRecords);
+    }
+    return Math.max(records, (double) observation.refusedRecordCount);
   }
 
   /** A switch that the routes have left has no flows to export, so its silence is no loss. */

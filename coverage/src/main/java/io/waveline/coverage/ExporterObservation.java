@@ -38,6 +38,15 @@ final class ExporterObservation {
   long recordCount;
   long droppedSampleCount;
 
+  /** See {@link StreamTally#refusedRecordCount}. */
+  long refusedRecordCount;
+
+  /** The window's share of long gaps, if they are divided evenly among their seconds. */
+  double spreadGapRecords;
+
+  /** Whether the inventory expects no records from it, so that nothing is forecast. */
+  boolean isRetired;
+
   /** Whether a stream never changes its sequence number, so that its loss cannot be measured. */
   boolean hasConstantSequence;
 

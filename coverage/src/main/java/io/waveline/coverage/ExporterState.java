@@ -40,9 +40,10 @@ final class ExporterState {
   }
 
   /** Advances the streams by the sorted {@code tallies}, and adds the models of new sources. */
-  void observeWindow(List<StreamTally> tallies, WindowContext context) {
+  void observeWindow(List<StreamTally> tallies, LostMessageSize lostSize, WindowContext context) {
     device = context.topology().findSwitch(address);
-    if (isRetired(context)) {
+    boolean isRetired = isRetired(context);
+    if (isRetired) {
       models.clear();
     }
     List<Delivery> deliveries = matchTallies(tallies);
@@ -51,7 +52,7 @@ final class ExporterState {
     }
     Int2ObjectMap<ExporterObservation> observations = new Int2ObjectArrayMap<>(1);
     for (Delivery delivery : deliveries) {
-      observeStream(delivery.stream(), delivery.tally(), observations);
+      observeStream(delivery.stream(), delivery.tally(), lostSize, observations);
     }
     sources.clear();
     for (ActivityModel model : models) {
@@ -60,6 +61,11 @@ final class ExporterState {
         observation = new ExporterObservation();
       }
       observation.device = device;
+      observation.isRetired = isRetired;
+      for (StreamModel stream : streams) {
+        observation.spreadGapRecords +=
+            stream.sourceIndex == model.source.index() ? stream.projectLostRecords() : 0;
+      }
       sources.add(new Peer(model, observation));
     }
   }
@@ -83,13 +89,12 @@ final class ExporterState {
   }
 
   /**
-   * Returns whether the inventory expects no records from the switch, because it has been removed
-   * or has no sampling mode. Such a switch keeps no history, so its silence is not loss.
+   * Returns whether the inventory expects no records from the switch, because it is not listed or
+   * has no sampling mode. Such a switch keeps no history, so its silence is not loss.
    */
   private boolean isRetired(WindowContext context) {
     return device == Topology.NONE
-        ? context.previousTopology().findSwitch(address) != Topology.NONE
-        : context.topology().getDevice(device).samplingMode() == SamplingMode.NONE;
+        || context.topology().getDevice(device).samplingMode() == SamplingMode.NONE;
   }
 
   private boolean hasSeveralSources() {
@@ -121,12 +126,15 @@ final class ExporterState {
   }
 
   private void observeStream(
-      StreamModel stream, StreamTally tally, Int2ObjectMap<ExporterObservation> observations) {
+      StreamModel stream,
+      StreamTally tally,
+      LostMessageSize lostSize,
+      Int2ObjectMap<ExporterObservation> observations) {
     // A stream of counter samples alone says nothing about flow export.
     boolean isFlowExport =
         tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS
-            || tally.activeMessageCount > 0
-            || stream.hasCarriedRecords();
+            || stream.hasCarriedRecords()
+            || stream.showsRecords(tally, lostSize);
     // A transient stream says nothing about the other streams of its source.
     boolean representsSource =
         stream.isEstablished()
@@ -140,7 +148,7 @@ final class ExporterState {
       observations.put(stream.sourceIndex, observation);
       addModelIfAbsent(stream.sourceIndex);
     }
-    stream.observe(tally, representsSource, observation);
+    stream.observe(tally, lostSize, representsSource, observation);
   }
 
   private void addModelIfAbsent(int sourceIndex) {

@@ -23,7 +23,7 @@ final class ExporterStates {
   /**
    * It has the sequence numbers that must not be counted again, so a new version must migrate it.
    */
-  private static final Section STREAMS = new Section("streams", 5);
+  private static final Section STREAMS = new Section("streams", 6);
 
   private static final Section ACTIVITY = new Section("exporter_activity", 2);
   private static final Section RACKS = new Section("rack_traffic", 3);
@@ -50,6 +50,7 @@ final class ExporterStates {
   /** {@code tallies} are sorted by stream. */
   void observeWindow(List<StreamTally> tallies, WindowContext context, Parallelism parallelism) {
     int[] starts = joinElements(tallies, tally -> tally.key.exporter());
+    LostMessageSize lostSize = LostMessageSize.estimate(tallies);
     parallelism.forEachRange(
         states.size(),
         EXPORTERS_PER_TASK,
@@ -57,7 +58,8 @@ final class ExporterStates {
           for (int index = start; index < end; index++) {
             states
                 .get(index)
-                .observeWindow(tallies.subList(starts[index], starts[index + 1]), context);
+                .observeWindow(
+                    tallies.subList(starts[index], starts[index + 1]), lostSize, context);
           }
         });
   }

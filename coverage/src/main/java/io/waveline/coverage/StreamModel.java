@@ -23,6 +23,9 @@ final class StreamModel {
   /** Gaps of an irregular stream up to this size may be messages that a load balancer diverted. */
   private static final int MAX_BALANCED_GAP_MESSAGES = 8;
 
+  /** Bounds the gaps of a stream whose deliveries say nothing about its rate. */
+  private static final double MAX_RECORDS_PER_SECOND = 50_000;
+
   // The irregularity rises by 1 with each pair of adjacent messages, and falls if a rule fits it.
   private static final int MATCH_WEIGHT = 10;
   private static final int MIN_REPORTED_IRREGULARITY = 10;
@@ -66,6 +69,9 @@ final class StreamModel {
   /** Mean sequence increment per second, or 0 before the first message. */
   private float unitsPerSecond;
 
+  /** The records a second that the latest gaps lack, while only messages without records arrive. */
+  private float lostRecordsPerSecond;
+
   /** Runs counted in the last window and the one before; only for untimed streams. */
   private List<SequenceRun> latestRuns = List.of();
 
@@ -101,7 +107,11 @@ final class StreamModel {
    *
    * @param representsSource whether a gapless start proves that the whole source has been idle
    */
-  void observe(StreamTally tally, boolean representsSource, ExporterObservation observation) {
+  void observe(
+      StreamTally tally,
+      LostMessageSize lostSize,
+      boolean representsSource,
+      ExporterObservation observation) {
     SequenceRule rule = learnRule(tally);
     SequenceRule standardRule = tally.unit.standardRule;
     SeparateCounters.Gaps gaps =
@@ -111,10 +121,26 @@ final class StreamModel {
             tally.unit == SequenceUnit.UNTIMED_DATAGRAMS);
     boolean hasSeparateCounters = learnNumbering(tally, gaps);
     rule = hasSeparateCounters ? standardRule : rule;
+    double recordsPerUnit =
+        rule != SequenceRule.MESSAGES
+            ? 1
+            : lostSize.estimateRecords(
+                tally,
+                hasSeparateCounters
+                    ? (double) (gaps.leadingUnits() + gaps.innerUnits())
+                    : sumGaps(tally, rule));
+    int previousSecond = unitsPerSecond > 0 ? lastSecond : 0;
+    double earlierOutageRecords = observation.outageRecords;
     MissingUnits missing =
         hasSeparateCounters
-            ? observeCounters(tally, gaps, representsSource, observation)
-            : observeRuns(tally, rule, representsSource, observation);
+            ? observeCounters(tally, gaps, recordsPerUnit, representsSource, observation)
+            : observeRuns(tally, rule, recordsPerUnit, representsSource, observation);
+    spreadGaps(
+        tally,
+        observation.outageRecords - earlierOutageRecords,
+        missing.total * recordsPerUnit,
+        previousSecond,
+        observation);
     float windowRate =
         (float) Math.max(0.01, (double) countReceivedUnits(tally, rule) / WINDOW_SECONDS);
     unitsPerSecond = Math.max(windowRate, 0.75f * unitsPerSecond + 0.25f * windowRate);
@@ -130,6 +156,7 @@ final class StreamModel {
     observation.isReporting = true;
     observation.messageCount += tally.activeMessageCount;
     observation.droppedSampleCount += tally.droppedSampleCount;
+    observation.refusedRecordCount += tally.refusedRecordCount;
     observation.hasConstantSequence |= rule == SequenceRule.CONSTANT;
     observation.hasIrregularSequence |= isIrregular() && !hasSeparateCounters;
     observation.recordCount += tally.recordCount;
@@ -147,27 +174,65 @@ final class StreamModel {
     observation.missingRecords +=
         rule != SequenceRule.MESSAGES
             ? Math.max(missing.total, undecodedRecords)
-            : Math.max(0, missing.total) * tally.estimateRecordsPerMessage() + undecodedRecords;
+            : Math.max(0, missing.total) * recordsPerUnit + undecodedRecords;
     if (tally.unit == SequenceUnit.UNTIMED_DATAGRAMS) {
       latestRuns = tally.listRuns(rule);
     }
+  }
+
+  /** Returns whether {@code tally} has records, or gaps that had some. */
+  boolean showsRecords(StreamTally tally, LostMessageSize lostSize) {
+    return tally.activeMessageCount > 0
+        || lostSize.estimateRecords(tally, sumGaps(tally, tally.unit.standardRule)) > 0;
+  }
+
+  /** Returns the records that this window lacks if the loss of the latest gaps goes on. */
+  double projectLostRecords() {
+    return (double) lostRecordsPerSecond * WINDOW_SECONDS;
+  }
+
+  /** Divides the gaps evenly among their seconds, for a source whose volume is not known. */
+  private void spreadGaps(
+      StreamTally tally,
+      double outageRecords,
+      double otherRecords,
+      int previousSecond,
+      ExporterObservation observation) {
+    if (tally.activeMessageCount == 0) {
+      lostRecordsPerSecond =
+          (float)
+              (Math.max(0, outageRecords + otherRecords)
+                  / Math.max(1, lastSecond - previousSecond));
+    } else {
+      lostRecordsPerSecond = 0;
+      double secondsInWindow = tally.runs.getFirst().firstSecond() + 0.5;
+      observation.spreadGapRecords +=
+          outageRecords
+              * secondsInWindow
+              / Math.max(secondsInWindow, secondsInWindow - previousSecond - 0.5);
+    }
+  }
+
+  /** Returns the numbers that are missing before and between the runs of {@code tally}. */
+  private double sumGaps(StreamTally tally, SequenceRule rule) {
+    double sum = unitsPerSecond > 0 ? Math.max(0, measureGap(tally, rule)) : 0;
+    List<SequenceRun> runs = tally.listRuns(rule);
+    for (int index = 1; index < runs.size(); index++) {
+      sum += Math.max(0, runs.get(index).startSequence() - runs.get(index - 1).endSequence());
+    }
+    return sum;
   }
 
   /** Returns whether each counter id has its own numbers in this window. */
   private boolean learnNumbering(StreamTally tally, SeparateCounters.Gaps gaps) {
     SequenceRule rule = tally.unit.standardRule;
     int leadingGap = unitsPerSecond > 0 ? measureGap(tally, rule) : 0;
-    long sharedUnits = Math.max(0, leadingGap);
-    List<SequenceRun> runs = tally.listRuns(rule);
-    for (int index = 1; index < runs.size(); index++) {
-      sharedUnits +=
-          Math.max(0, runs.get(index).startSequence() - runs.get(index - 1).endSequence());
-    }
+
     // The jump from the numbers after a reset to those before it is no loss.
     long unitsAfterReset = leadingGap < 0 ? tally.sumOrderedGaps(rule, true) : -1;
     return counters.learnNumbering(
         gaps,
-        unitsAfterReset < 0 ? sharedUnits : unitsAfterReset,
+        unitsAfterReset < 0 ? (long) sumGaps(tally, rule) : unitsAfterReset,
         leadingGap >= 0 && tally.sumOrderedGaps(rule, false) >= 0);
   }
 
@@ -178,10 +243,11 @@ final class StreamModel {
   private MissingUnits observeCounters(
       StreamTally tally,
       SeparateCounters.Gaps gaps,
+      double recordsPerUnit,
       boolean representsSource,
       ExporterObservation observation) {
     double unitsPerMessage = tally.estimateUnitsPerMessage(tally.unit.standardRule);
-    double recordsPerUnit = tally.estimateRecordsPerUnit(tally.unit.standardRule);
+
     int firstSecond =
         tally.runs.stream()
             .mapToInt(run -> Math.min(run.firstSecond(), run.lastSecond()))
@@ -213,17 +279,18 @@ final class StreamModel {
   private MissingUnits observeRuns(
       StreamTally tally,
       SequenceRule rule,
+      double recordsPerUnit,
       boolean representsSource,
       ExporterObservation observation) {
     List<SequenceRun> runs = tally.listRuns(rule);
-    double recordsPerUnit = tally.estimateRecordsPerUnit(rule);
+
     double unitsPerMessage = tally.estimateUnitsPerMessage(rule);
-    double maxRate = computeMaxRate(tally, rule);
+    boolean isRemainder = mayBeRemainder(tally, rule);
+    double usualMaxRate = computeMaxRate(tally, rule);
     // The share of a second's messages that follow, or precede, one that arrived.
     double partialSecond =
         0.01 + 0.5 * (1 - (double) Integer.bitCount(tally.activeSeconds) / tally.messageCount);
-    boolean countsGaps =
-        !isIrregular() || hasSmallGaps(runs, MAX_BALANCED_GAP_MESSAGES * unitsPerMessage);
+    boolean countsGaps = !isIrregular() || isRemainder || hasSmallGaps(tally, rule);
     double missingUnits = 0;
     double randomMissingUnits = 0;
     boolean hasPredecessor = unitsPerSecond > 0;
@@ -245,6 +312,11 @@ final class StreamModel {
               ? tally.runs.get(index)
               : latestRun;
       int elapsedSeconds = run.firstSecond() - lastSecond;
+      // A reset to 0 can look like a gap across the wrap.
+      double maxRate =
+          isRemainder && Integer.compareUnsigned(run.startSequence(), nextSequence) >= 0
+              ? Math.max(usualMaxRate, MAX_RECORDS_PER_SECOND / Math.max(1, recordsPerUnit))
+              : usualMaxRate;
       // Small negative gaps cancel positive ones while the rule is being learned. A higher number
       // with an earlier time was sent before a reset.
       if (hasPredecessor
@@ -309,15 +381,30 @@ final class StreamModel {
     return receivedUnits;
   }
 
-  private static boolean hasSmallGaps(List<SequenceRun> runs, double maxMeanGap) {
-    double sum = 0;
+  /** The sum is signed, because under a rule that chance has selected some gaps are negative. */
+  private boolean hasSmallGaps(StreamTally tally, SequenceRule rule) {
+    List<SequenceRun> runs = tally.listRuns(rule);
+    double sum = runs.size() == 1 ? measureGap(tally, rule) : 0;
     for (int index = 1; index < runs.size(); index++) {
-      sum +=
-          (double)
-              Integer.toUnsignedLong(
-                  runs.get(index).startSequence() - runs.get(index - 1).endSequence());
+      // The jump between the numbers before and after a reset is no gap.
+      if (runs.get(index).firstSecond() >= runs.get(index - 1).lastSecond()) {
+        sum += runs.get(index).startSequence() - runs.get(index - 1).endSequence();
+      }
     }
-    return sum < maxMeanGap * (runs.size() - 1);
+    return Math.abs(sum)
+        < MAX_BALANCED_GAP_MESSAGES
+            * tally.estimateUnitsPerMessage(rule)
+            * Math.max(1, runs.size() - 1);
+  }
+
+  /**
+   * Returns whether {@code tally} may be what a path leaves that drops all full datagrams:
+   * ascending numbers, in messages without records or in the last message of each flush.
+   */
+  private boolean mayBeRemainder(StreamTally tally, SequenceRule rule) {
+    return (!hasCarriedRecords() || irregularity > 0)
+        && tally.activeMessageCount <= Integer.bitCount(tally.activeSeconds)
+        && tally.sumOrderedGaps(rule, true) >= 0;
   }
 
   private SequenceRule learnRule(StreamTally tally) {
@@ -335,6 +422,12 @@ final class StreamModel {
       maxCount = Math.max(maxCount, matchCounts[code]);
     }
     SequenceRule rule = tally.unit.standardRule.selectBest(matchCounts, 1);
+    // Where no two messages are consecutive, another rule leads by chance. Its runs then overlap.
+    if (rule != SequenceRule.CONSTANT
+        && tally.countOverlaps(rule) > Math.max(1, pairCount / MATCH_WEIGHT)
+        && tally.sumOrderedGaps(tally.unit.standardRule, true) >= 0) {
+      rule = tally.unit.standardRule;
+    }
     for (int code = 0; maxCount > MAX_MATCH_COUNT && code < matchCounts.length; code++) {
       matchCounts[code] /= Math.ceilDiv(maxCount, MAX_MATCH_COUNT);
     }
@@ -387,11 +480,13 @@ final class StreamModel {
     }
     writer.writeByte(sourceIndex).writeByte(recordWindowCount).writeSignedVarLong(lastRecordSecond);
     counters.writeTo(writer);
+    writer.writeFloat(lostRecordsPerSecond);
   }
 
   /**
    * Version 1 has the next sequence number and no rule, version 2 has no source, version 3 has one
-   * counter, and version 4 has counters without ids, which are learned again.
+   * counter, and version 4 has counters without ids, which are learned again. Version 5 has no rate
+   * of loss.
    */
   static StreamModel readFrom(BinaryReader reader, int version) {
     StreamModel model = new StreamModel(StreamKey.readFrom(reader));
@@ -423,6 +518,7 @@ final class StreamModel {
     } else if (version > 4) {
       model.counters.readPositions(reader);
     }
+    model.lostRecordsPerSecond = version > 5 ? reader.readFloat() : 0;
     return model;
   }
 }

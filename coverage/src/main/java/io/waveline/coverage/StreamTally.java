@@ -3,6 +3,7 @@ package io.waveline.coverage;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.flow.FlowMessage;
+import io.waveline.flow.SampleGap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +56,14 @@ public final class StreamTally {
 
   /** The sFlow samples that the agent discarded before export. */
   long droppedSampleCount;
+
+  /** The sums of the messages' {@link SampleGap}. */
+  long gapSampleCount;
+
+  private long gapDatagramUnits;
+
+  /** The records of sFlow datagrams that are probably new, but were refused as possible copies. */
+  long refusedRecordCount;
 
   long recordCount;
   long undecodedBytes;
@@ -120,6 +129,20 @@ public final class StreamTally {
 
   public void addDroppedSamples(int sampleCount) {
     droppedSampleCount += sampleCount;
+  }
+
+  public void addSampleGap(SampleGap gap) {
+    gapSampleCount += gap.sampleCount();
+    gapDatagramUnits += gap.datagramUnits();
+  }
+
+  double getGapDatagrams() {
+    return (double) gapDatagramUnits / SampleGap.UNITS_PER_DATAGRAM;
+  }
+
+  /** Requires a message that counts. Without one, the stream is silent. */
+  public void addRefusedRecords(long count) {
+    refusedRecordCount += count;
   }
 
   /** Finishes {@code tallies}, which are sorted by key. */
@@ -281,12 +304,18 @@ public final class StreamTally {
     return sequenceRuns;
   }
 
-  double estimateRecordsPerUnit(SequenceRule rule) {
-    return rule == SequenceRule.MESSAGES ? estimateRecordsPerMessage() : 1;
-  }
-
   double estimateUnitsPerMessage(SequenceRule rule) {
     return rule == SequenceRule.MESSAGES ? 1 : Math.max(1, estimateRecordsPerMessage());
+  }
+
+  /** Returns how many runs begin before the end of their predecessor under {@code rule}. */
+  long countOverlaps(SequenceRule rule) {
+    List<SequenceRun> ruleRuns = listRuns(rule);
+    return IntStream.range(1, runs.size())
+        .filter(
+            index ->
+                ruleRuns.get(index).startSequence() - ruleRuns.get(index - 1).endSequence() < 0)
+        .count();
   }
 
   /**
@@ -319,6 +348,9 @@ public final class StreamTally {
       sum.messageCount += tally.messageCount;
       sum.activeMessageCount += tally.activeMessageCount;
       sum.droppedSampleCount += tally.droppedSampleCount;
+      sum.gapSampleCount += tally.gapSampleCount;
+      sum.gapDatagramUnits += tally.gapDatagramUnits;
+      sum.refusedRecordCount += tally.refusedRecordCount;
       sum.recordCount += tally.recordCount;
       sum.undecodedBytes += tally.undecodedBytes;
       sum.activeSeconds |= tally.activeSeconds;
@@ -362,6 +394,9 @@ public final class StreamTally {
         .writeVarLong(messageCount)
         .writeVarLong(messageCount - activeMessageCount)
         .writeVarLong(droppedSampleCount)
+        .writeVarLong(gapSampleCount)
+        .writeVarLong(gapDatagramUnits)
+        .writeVarLong(refusedRecordCount)
         .writeVarLong(undecodedBytes)
         .writeByte(activeSeconds)
         .writeBoolean(hasWholeLastSecond)
@@ -382,6 +417,9 @@ public final class StreamTally {
     tally.activeMessageCount = tally.messageCount - reader.readVarInt();
     tally.droppedSampleCount = reader.readVarLong();
 
+    tally.gapSampleCount = reader.readVarLong();
+    tally.gapDatagramUnits = reader.readVarLong();
+    tally.refusedRecordCount = reader.readVarLong();
     tally.undecodedBytes = reader.readVarLong();
     tally.activeSeconds = reader.readByte();
     tally.hasWholeLastSecond = reader.readBoolean();

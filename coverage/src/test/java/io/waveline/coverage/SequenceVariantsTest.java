@@ -336,11 +336,11 @@ class SequenceVariantsTest {
   }
 
   @Test
-  void countsDroppedSamplesInFullOnlyForTheirOwnSwitch() {
+  void countsDroppedSamplesInFull() {
     addRegularMessages(0, SequenceUnit.UNTIMED_DATAGRAMS);
     getTally(0, 0, SequenceUnit.UNTIMED_DATAGRAMS).addDroppedSamples(9900);
     WindowCoverage coverage = advanceWindow(FABRIC);
-    assertThat(coverage.report().missingRecordCount()).isEqualTo(100);
+    assertThat(coverage.report().missingRecordCount()).isEqualTo(9900);
     assertThat(coverage.missingRecordsByDevice()).contains(9900);
     assertThat(coverage.report().inputProblems().getFirst().subjects())
         .containsExactly(new InputProblem.Subject("s0", 0.99));

@@ -93,7 +93,7 @@ public final class FlowMessage {
   private void validateLayout(int availableBytes, int index) {
     if (data[offset] < OLDEST_VERSION || data[offset] > VERSION) {
       throw createError(
-          index, "unsupported format version %d; expected 2 to 6", data[offset] & 0xff);
+          index, "unsupported format version %d; expected 2 to 7", data[offset] & 0xff);
     }
     if (availableBytes < MIN_LENGTH || getLength() > availableBytes) {
       throw createError(index, "truncated after %d bytes", availableBytes);
@@ -249,6 +249,22 @@ public final class FlowMessage {
     return getProtocol() == ExportProtocol.SFLOW5 ? getShortfall() : 0;
   }
 
+  public SampleGap getSampleGap() {
+    return hasSampleGap()
+        ? new SampleGap(
+            LittleEndian.getInt(data, getSampleGapOffset()) & Integer.MAX_VALUE,
+            LittleEndian.getInt(data, getSampleGapOffset() + Integer.BYTES) & Integer.MAX_VALUE)
+        : SampleGap.NONE;
+  }
+
+  private boolean hasSampleGap() {
+    return data[offset] > MessageLayout.SAMPLE_DETAILS_VERSION;
+  }
+
+  private int getSampleGapOffset() {
+    return getLeaseTokenOffset() + (hasLeaseToken() ? Long.BYTES : 0);
+  }
+
   private int getShortfall() {
     return LittleEndian.getUnsignedShort(data, offset + UNDECODED_BYTES_OFFSET);
   }
@@ -371,7 +387,7 @@ public final class FlowMessage {
   public int compareCopies(FlowMessage other) {
     int order = compareDecodings(other);
     if (order == 0) {
-      order = Integer.compare(rankDropCount(), other.rankDropCount());
+      order = Long.compare(rankDropCount(), other.rankDropCount());
     }
     if (order == 0) {
       order = Long.compare(getExportTimeMs(), other.getExportTimeMs());
@@ -485,12 +501,14 @@ public final class FlowMessage {
   }
 
   /**
-   * A count includes the drops of datagrams that its sender missed, so the least complete one is
-   * best, and otherwise the greatest. A sender that omits the uptime marks no count as partial.
+   * The drops and the {@link SampleGap} include datagrams that the sender missed, so the least
+   * complete count is best, and otherwise the greatest. A sender that omits the uptime marks no
+   * count as partial.
    */
-  private int rankDropCount() {
+  private long rankDropCount() {
     boolean isComplete = (getFlags() & (HAS_UPTIME | PARTIAL_DROP_COUNT)) == HAS_UPTIME;
-    return isComplete ? getDroppedSampleCount() : Integer.MAX_VALUE - getDroppedSampleCount();
+    long count = (long) getDroppedSampleCount() << Integer.SIZE | getSampleGap().datagramUnits();
+    return isComplete ? count : Long.MAX_VALUE - count;
   }
 
   private long getIdentityTimeMs() {
@@ -537,8 +555,8 @@ public final class FlowMessage {
   }
 
   private int getHeaderEnd() {
-    return getLeaseTokenOffset()
-        + (hasLeaseToken() ? Long.BYTES : 0)
+    return getSampleGapOffset()
+        + (hasSampleGap() ? Long.BYTES : 0)
         + ((getFlags() & HAS_REVERSE_ROWS) == 0 ? 0 : Short.BYTES);
   }
 

@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
  * method. Each field gets the smallest width that holds it in every record of the message.
  */
 public final class FlowMessageWriter {
-  private static final int MAX_HEADER_LENGTH = MessageLayout.EXPORTER_OFFSET + 62;
+  private static final int MAX_HEADER_LENGTH = MessageLayout.EXPORTER_OFFSET + 70;
 
   private final FlowMessage message = new FlowMessage();
   private final RowWriter rows = new RowWriter();
@@ -29,6 +29,7 @@ public final class FlowMessageWriter {
   private long exportTimeMs;
   private int uptimeOrTemplateId;
   private long leaseToken;
+  private SampleGap sampleGap = SampleGap.NONE;
   private int version4Flags;
 
   /** Starts an IPFIX message from source port 0. */
@@ -59,6 +60,7 @@ public final class FlowMessageWriter {
     names.clear();
     version4Flags = 0;
     leaseToken = LeaseToken.NONE;
+    sampleGap = SampleGap.NONE;
     return this;
   }
 
@@ -117,6 +119,11 @@ public final class FlowMessageWriter {
   /** Sets the {@link LeaseToken} of an sFlow message. */
   public FlowMessageWriter setLeaseToken(long token) {
     leaseToken = token;
+    return this;
+  }
+
+  public FlowMessageWriter setSampleGap(SampleGap gap) {
+    sampleGap = gap;
     return this;
   }
 
@@ -183,6 +190,11 @@ public final class FlowMessageWriter {
       LittleEndian.putLong(buffer, length, leaseToken);
       length += Long.BYTES;
     }
+    if (sampleGap.datagramUnits() > 0) {
+      LittleEndian.putInt(buffer, length, sampleGap.sampleCount());
+      LittleEndian.putInt(buffer, length + Integer.BYTES, sampleGap.datagramUnits());
+      length += Long.BYTES;
+    }
     if (rows.getReverseRowCount() > 0) {
       flags |= MessageLayout.HAS_REVERSE_ROWS;
       LittleEndian.putShort(buffer, length, rows.getReverseRowCount());
@@ -213,8 +225,11 @@ public final class FlowMessageWriter {
   }
 
   private int selectVersion() {
-    if (rows.hasSampleDetails() || !drops.isEmpty() || !names.isEmpty()) {
+    if (sampleGap.datagramUnits() > 0) {
       return MessageLayout.VERSION;
+    }
+    if (rows.hasSampleDetails() || !drops.isEmpty() || !names.isEmpty()) {
+      return MessageLayout.SAMPLE_DETAILS_VERSION;
     }
     if ((getRecordFlags() & MessageLayout.EXTENDED_FLAGS_MASK) != 0
         || leaseToken != LeaseToken.NONE) {

@@ -51,7 +51,16 @@ public final class StarFabric {
   }
 
   public WindowContext createContext(int windowIndex) {
+    return createContext(windowIndex, this);
+  }
+
+  /** {@code previous} has the topology of the window before. */
+  public WindowContext createContext(int windowIndex, StarFabric previous) {
     return WindowContext.create(
-        START_MS + 5_000L * windowIndex, topology, topology, history, AnalysisSettings.DEFAULT);
+        START_MS + 5_000L * windowIndex,
+        topology,
+        previous.topology,
+        history,
+        AnalysisSettings.DEFAULT);
   }
 }

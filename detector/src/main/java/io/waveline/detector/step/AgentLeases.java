@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which datagrams of one sFlow sub-agent count. A datagram outside every {@link CountedSet}
- * is new. One inside a set counts only if the agent is known to reuse that set's numbers, and its
- * token shows that it arrived after every copy had left the network. All others are refused. See
- * docs/internals/message-format.md.
+ * is new. One inside a set counts only if the agent is known to reuse that set's numbers, it
+ * continues the new numbering, and its token shows that it arrived long after they were counted.
+ * All others are refused. See docs/internals/message-format.md.
  */
 final class AgentLeases {
   /** Outside a cluster, tokens are ignored. */
@@ -30,12 +30,21 @@ final class AgentLeases {
   /** The longest time that a datagram spends in the network: five times TCP's assumption. */
   static final long MAX_NETWORK_DELAY_MS = 600_000;
 
+  /** Numbers that recur after this time get a token that is late enough. */
+  static final long HASH_RETENTION_MS = MAX_NETWORK_DELAY_MS + 30_000;
+
   /** How a datagram relates to those of earlier windows. */
   enum Novelty {
     NEW,
     COPY,
     /** It may have been counted, and nothing shows that it was not. */
-    UNKNOWN
+    UNKNOWN,
+    /** Like {@link #UNKNOWN}, but the agent is known to reuse its number, so it counts as loss. */
+    UNPROVEN;
+
+    boolean isRefused() {
+      return this == UNKNOWN || this == UNPROVEN;
+    }
   }
 
   private final List<SflowLease> leases = new ArrayList<>();
@@ -69,38 +78,73 @@ final class AgentLeases {
    */
   Novelty[] admitWindow(List<SflowDatagram> datagrams) {
     Novelty[] novelties = new Novelty[datagrams.size()];
+    boolean isReplay = hasReplay(datagrams);
     IntStream.range(0, novelties.length)
         .boxed()
         .sorted(Comparator.comparingLong(index -> datagrams.get(index).captureMs()))
-        .forEachOrdered(index -> novelties[index] = admitDatagram(datagrams.get(index)));
-    hasRefusal = Arrays.asList(novelties).contains(Novelty.UNKNOWN);
+        .forEachOrdered(index -> novelties[index] = admitDatagram(datagrams.get(index), isReplay));
+    hasRefusal = Arrays.stream(novelties).anyMatch(Novelty::isRefused);
     return novelties;
   }
 
-  private Novelty admitDatagram(SflowDatagram datagram) {
+  /**
+   * Returns whether old datagrams arrive faster than they were sent, as from a capture. Some of
+   * them then pass the numbers and uptimes that a successor has reached.
+   */
+  private boolean hasReplay(List<SflowDatagram> datagrams) {
+    if (leases.stream().noneMatch(lease -> lease.isReused)) {
+      return false;
+    }
+    List<SflowDatagram> strays =
+        datagrams.stream()
+            .filter(datagram -> classifyDatagram(datagram, true) == Novelty.NEW)
+            .filter(
+                datagram -> classifyDatagram(datagram, continuesSuccessor(datagram)) != Novelty.NEW)
+            .toList();
+    return strays.stream().anyMatch(stray -> !SflowLease.haveEqualDelays(strays.getFirst(), stray));
+  }
+
+  /**
+   * @param mayReuse whether a late token suffices for a number of a reused lease
+   */
+  private Novelty classifyDatagram(SflowDatagram datagram, boolean mayReuse) {
     for (SflowLease lease : leases) {
       if (lease.counted.hasFingerprint(datagram.fingerprint())) {
         return Novelty.COPY;
       }
     }
+    boolean isUnproven = false;
     for (SflowLease lease : leases) {
-      if (mayHaveCounted(lease, datagram)) {
-        return Novelty.UNKNOWN;
+      long countMs = lease.findPossibleCountMs(datagram);
+      if (countMs != CountedSet.NOT_COUNTED) {
+        if (!lease.isReused) {
+          return Novelty.UNKNOWN;
+        }
+        isUnproven |= datagram.tokenMs() < countMs + MAX_NETWORK_DELAY_MS || !mayReuse;
       }
+    }
+    return isUnproven ? Novelty.UNPROVEN : Novelty.NEW;
+  }
+
+  private Novelty admitDatagram(SflowDatagram datagram, boolean isReplay) {
+    boolean continuesSuccessor = continuesSuccessor(datagram);
+    Novelty novelty = classifyDatagram(datagram, continuesSuccessor && !isReplay);
+    if (novelty != Novelty.NEW) {
+      return novelty;
     }
     SflowLease lease = findRenewedLease(datagram);
     if (lease == null) {
-      lease = addLease(new SflowLease(datagram, new CountedSet(), datagram.getWindowEndMs()));
+      lease = new SflowLease(datagram, new CountedSet(), datagram.getWindowEndMs());
+      lease.isSuccessor = continuesSuccessor;
+      addLease(lease);
     }
     recordReuse(lease, datagram.getSequence());
     lease.addDatagram(datagram);
     return Novelty.NEW;
   }
 
-  private static boolean mayHaveCounted(SflowLease lease, SflowDatagram datagram) {
-    long countMs = lease.counted.findPossibleCountMs(datagram);
-    return countMs != CountedSet.NOT_COUNTED
-        && !(lease.isReused && datagram.tokenMs() >= countMs + MAX_NETWORK_DELAY_MS);
+  private boolean continuesSuccessor(SflowDatagram datagram) {
+    return leases.stream().anyMatch(lease -> lease.isSuccessor && lease.isContinuedBy(datagram));
   }
 
   /**
@@ -109,9 +153,12 @@ final class AgentLeases {
    */
   private void recordReuse(SflowLease successor, long sequence) {
     for (SflowLease lease : leases) {
-      if (!lease.equals(successor) && !lease.isReused && lease.counted.hasHashOf(sequence)) {
-        lease.isReused = true;
-        leases.forEach(other -> other.isReused |= other.getEndMs() <= successor.getStartMs());
+      if (!lease.equals(successor) && lease.counted.hasHashOf(sequence)) {
+        successor.isSuccessor = true;
+        if (!lease.isReused) {
+          lease.isReused = true;
+          leases.forEach(other -> other.isReused |= other.getEndMs() <= successor.getStartMs());
+        }
       }
     }
   }
@@ -165,15 +212,50 @@ final class AgentLeases {
                 lease -> lease.getEndMs() >= activeFromMs && (lease.isReused || lease.isNewBoot()));
   }
 
-  /** Retains the hashes of about {@code recentCount} datagrams, of the latest leases first. */
-  void limitSize(int recentCount) {
+  /**
+   * Retains the hashes of about {@code recentCount} datagrams, of the latest leases first. Up to
+   * {@code agedCount} are retained for {@link #HASH_RETENTION_MS}, where numbers can recur in that
+   * time: after a boot, and among concurrent series.
+   *
+   * @return how many hashes are retained by their age
+   */
+  int limitSize(int recentCount, int agedCount, long nowMs) {
     leases.sort(Comparator.comparingLong(SflowLease::getEndMs));
     long activeFromMs = getEndMs() - ACTIVE_MS;
+    boolean isConcurrent =
+        leases.stream().filter(lease -> lease.getEndMs() >= activeFromMs).count() > 1;
     int remainingCount = recentCount;
-    for (SflowLease lease : leases.reversed()) {
-      lease.counted.limitSize(lease.getEndMs() >= activeFromMs ? recentCount : remainingCount);
-      remainingCount = Math.max(0, remainingCount - lease.counted.getRecentCount());
+    int remainingAgedCount = agedCount;
+    // The hashes of a reused lease are needed now, and the others only after a further restart.
+    for (SflowLease lease :
+        leases.reversed().stream()
+            .sorted(Comparator.comparing(lease -> !lease.isReused))
+            .toList()) {
+      lease.agedCount =
+          Math.min(
+              remainingAgedCount,
+              lease.counted.countFromFirst(
+                  datagram ->
+                      datagram.captureMs() > nowMs - HASH_RETENTION_MS
+                          && (isConcurrent
+                              || lease.isReused
+                              || (datagram.uptimeMs() > 0
+                                  && datagram.uptimeMs() <= HASH_RETENTION_MS))));
+      remainingAgedCount -= lease.agedCount;
     }
+    for (SflowLease lease : leases.reversed()) {
+      int count = lease.getEndMs() >= activeFromMs ? recentCount : remainingCount;
+      remainingCount =
+          Math.max(0, remainingCount - Math.min(count, lease.counted.getRecentCount()));
+      lease.counted.limitSize(Math.max(count, lease.agedCount));
+    }
+    return agedCount - remainingAgedCount;
+  }
+
+  /** Of the leases of a release that did not mark successors, takes those that can be one. */
+  void inferSuccessors() {
+    boolean hasReuse = leases.stream().anyMatch(lease -> lease.isReused);
+    leases.forEach(lease -> lease.isSuccessor = hasReuse && !lease.isReused);
   }
 
   byte[] encode() {

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * A superset of some counted sFlow datagrams, of bounded size. The newest are listed with their
@@ -109,6 +110,11 @@ final class CountedSet {
 
   int getRecentCount() {
     return recentDatagrams.size();
+  }
+
+  /** Returns the number of recent datagrams from the first that {@code isNeeded} accepts on. */
+  int countFromFirst(Predicate<SflowDatagram> isNeeded) {
+    return (int) recentDatagrams.stream().dropWhile(isNeeded.negate()).count();
   }
 
   /** Moves all but the newest {@code recentCount} datagrams into the spans. */

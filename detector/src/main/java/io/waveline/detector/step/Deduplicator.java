@@ -138,6 +138,7 @@ final class Deduplicator {
               .toList();
       Novelty[] novelties = agent.admitWindow(datagrams);
       IntOpenHashSet countedIndexes = new IntOpenHashSet();
+      long refusedRecordCount = 0;
       for (int position = 0; position < indexes.length; position++) {
         FlowMessage message = getMessage(indexes[position]);
         if (novelties[position] == Novelty.NEW) {
@@ -146,18 +147,23 @@ final class Deduplicator {
         } else {
           sum = addHash(sum, message, -1);
         }
-        if (novelties[position] == Novelty.UNKNOWN) {
+        refusedRecordCount +=
+            novelties[position] == Novelty.UNPROVEN ? message.getRecordCount() : 0;
+        if (novelties[position].isRefused()) {
           rejected.addPossibleCopy(domain.key, message.getSequence());
         }
       }
       for (int position = 0; position < indexes.length; position++) {
-        if (novelties[position] != Novelty.UNKNOWN) {
+        if (!novelties[position].isRefused()) {
           rejected.exemptDatagram(getMessage(indexes[position]));
         }
       }
-      agent.limitSize(history.getRecentCount(agent));
-      changedAgents.putAgent(domain.key, agent);
-      tallies.addAll(domain.computeTallies(countedIndexes::contains));
+      history.putLimitedAgent(domain.key, agent, context.getEndMs(), changedAgents);
+      // An sFlow domain has at most one tally.
+      for (StreamTally tally : domain.computeTallies(countedIndexes::contains)) {
+        tally.addRefusedRecords(refusedRecordCount);
+        tallies.add(tally);
+      }
       sampleRecords(domain, countedIndexes::contains, remoteRecords);
     }
     tallies.sort(Comparator.comparing(StreamTally::getKey));

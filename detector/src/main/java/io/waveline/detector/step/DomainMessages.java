@@ -241,7 +241,10 @@ final class DomainMessages {
         getField(position, SEQUENCE),
         sizes >>> 16,
         getField(position, PORT_AND_SECOND) & 0xffff);
-    tally.addDroppedSamples(shortfalls & 0xffff);
+    if (isSflow()) {
+      tally.addDroppedSamples(shortfalls & 0xffff);
+      tally.addSampleGap(getMessage(position).getSampleGap());
+    }
   }
 
   /**

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * an agent's datagrams advances its leases, and the localizer only stores them.
  */
 final class SflowHistory {
-  private static final Section SECTION = new Section("sflow_history", 3);
+  private static final Section SECTION = new Section("sflow_history", 4);
 
   /** Shared by all agents, at about 8 bytes each. */
   private static final int RECENT_HASH_BUDGET = 1 << 16;
@@ -27,6 +27,10 @@ final class SflowHistory {
   /** Shared by the agents that {@link AgentLeases#needsMoreHashes need more}. */
   private static final int EXTRA_HASH_BUDGET = 1 << 17;
 
+  /** Shared by the agents that retain hashes {@link AgentLeases#limitSize by their age}. */
+  static final int AGED_HASH_BUDGET = 1 << 20;
+
+  static final int MAX_AGED_COUNT = 1 << 17;
   static final int MIN_RECENT_COUNT = 16;
   static final int MAX_RECENT_COUNT = 1 << 14;
 
@@ -34,7 +38,7 @@ final class SflowHistory {
   private static final int MAX_AGENT_COUNT = 1 << 19;
 
   @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
-  private record Entry(long endMs, boolean needsMoreHashes, byte[] encoded) {}
+  private record Entry(long endMs, boolean needsMoreHashes, int agedCount, byte[] encoded) {}
 
   private final NavigableMap<StreamKey, Entry> agents = new TreeMap<>();
 
@@ -43,6 +47,11 @@ final class SflowHistory {
 
   /** How many of those share {@link #EXTRA_HASH_BUDGET}. */
   private int extraAgentCount;
+
+  /** How many of them retain hashes by their age, and the number of those hashes. */
+  private int agedAgentCount;
+
+  private long agedHashCount;
 
   /** {@code coverage} supplies the counted numbers if {@code checkpoint} predates this section. */
   static SflowHistory readCheckpoint(Checkpoint checkpoint, CoverageEstimator coverage) {
@@ -53,7 +62,9 @@ final class SflowHistory {
             (reader, version) ->
                 version == SECTION.version()
                     ? readFrom(reader, _ -> true)
-                    : SflowMigration.readEpochs(reader, endMs))
+                    : version == SflowMigration.FIRST_VERSION_WITH_LEASES
+                        ? SflowMigration.readLeases(reader)
+                        : SflowMigration.readEpochs(reader, endMs))
         .orElseGet(() -> SflowMigration.convertSequences(coverage.getCountedSequences(), endMs));
   }
 
@@ -62,7 +73,9 @@ final class SflowHistory {
     SflowHistory history = new SflowHistory();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       StreamKey key = StreamKey.readFrom(reader);
-      Entry entry = new Entry(reader.readVarLong(), reader.readBoolean(), reader.readBytes());
+      Entry entry =
+          new Entry(
+              reader.readVarLong(), reader.readBoolean(), reader.readVarInt(), reader.readBytes());
       if (isNeeded.test(key)) {
         history.agents.put(key, entry);
       }
@@ -77,7 +90,26 @@ final class SflowHistory {
   }
 
   void putAgent(StreamKey key, AgentLeases agent) {
-    putEntry(key, new Entry(agent.getEndMs(), agent.needsMoreHashes(), agent.encode()));
+    putEntry(key, createEntry(agent, 0));
+  }
+
+  /** Puts {@code agent} into {@code changes}, with the hashes that this history has room for. */
+  void putLimitedAgent(StreamKey key, AgentLeases agent, long nowMs, SflowHistory changes) {
+    int agedCount = agent.limitSize(getRecentCount(agent), getAgedLimit(key), nowMs);
+    changes.putEntry(key, createEntry(agent, agedCount));
+  }
+
+  private static Entry createEntry(AgentLeases agent, int agedCount) {
+    return new Entry(agent.getEndMs(), agent.needsMoreHashes(), agedCount, agent.encode());
+  }
+
+  /** An agent gets an equal share, or what it has and an equal share of the unused budget. */
+  private int getAgedLimit(StreamKey key) {
+    Entry entry = agents.get(key);
+    long shareCount = agedAgentCount + 1L;
+    long grownCount =
+        (entry == null ? 0 : entry.agedCount) + (AGED_HASH_BUDGET - agedHashCount) / shareCount;
+    return Math.clamp(Math.max(AGED_HASH_BUDGET / shareCount, grownCount), 0, MAX_AGED_COUNT);
   }
 
   /** Returns how many hashes of recent datagrams {@code agent} may retain. */
@@ -102,12 +134,15 @@ final class SflowHistory {
     if (entry != null) {
       agentCount += sign;
       extraAgentCount += entry.needsMoreHashes ? sign : 0;
+      agedAgentCount += entry.agedCount > 0 ? sign : 0;
+      agedHashCount += (long) sign * entry.agedCount;
     }
   }
 
   /** Applies a window's changes, and removes the longest silent agents beyond the limit. */
   void addWindow(SflowHistory changes) {
     putAll(changes);
+    releaseSilentHashes(changes.agents.values().stream().mapToLong(Entry::endMs).max().orElse(0));
     if (agents.size() > MAX_AGENT_COUNT) {
       agents.entrySet().stream()
           .sorted(Comparator.comparingLong(entry -> entry.getValue().endMs))
@@ -115,6 +150,20 @@ final class SflowHistory {
           .map(Map.Entry::getKey)
           .toList()
           .forEach(key -> countEntry(agents.remove(key), -1));
+    }
+  }
+
+  /** No worker limits an agent without datagrams, so its hashes expire here. */
+  private void releaseSilentHashes(long nowMs) {
+    if (agedAgentCount > 0) {
+      agents.entrySet().stream()
+          .filter(
+              entry ->
+                  entry.getValue().agedCount > 0
+                      && entry.getValue().endMs <= nowMs - AgentLeases.HASH_RETENTION_MS)
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(key -> putLimitedAgent(key, decodeAgent(key), nowMs, this));
     }
   }
 
@@ -132,6 +181,7 @@ final class SflowHistory {
           writer
               .writeVarLong(entry.getValue().endMs)
               .writeBoolean(entry.getValue().needsMoreHashes)
+              .writeVarLong(entry.getValue().agedCount)
               .writeBytes(entry.getValue().encoded);
         });
   }

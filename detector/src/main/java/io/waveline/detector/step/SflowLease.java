@@ -2,6 +2,7 @@ package io.waveline.detector.step;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
 import java.util.List;
 
 /**
@@ -22,10 +23,25 @@ final class SflowLease {
   /** An agent sends at least its counters this often. */
   private static final long MAX_FIRST_INTERVAL_MS = 60_000;
 
+  /** The capture time may drift from the uptime by this, and by a thousandth of the lease's age. */
+  private static final long MAX_CLOCK_STEP_MS = 30_000;
+
+  private static final int MAX_DRIFT_DIVISOR = 1_000;
+
+  // The bits of the flags in the encoding.
+  private static final int REUSED = 1;
+  private static final int SUCCESSOR = 2;
+
   final CountedSet counted;
 
   /** Whether another series is known to repeat the numbers of this one. */
   boolean isReused;
+
+  /** Whether this series is known to repeat the numbers of another one. */
+  boolean isSuccessor;
+
+  /** How many hashes {@link AgentLeases#limitSize} retains by their age. It is not stored. */
+  int agedCount;
 
   private final SflowDatagram first;
 
@@ -57,6 +73,42 @@ final class SflowLease {
         && counted.findPossibleCountMs(datagram) == CountedSet.NOT_COUNTED;
   }
 
+  /**
+   * Returns whether {@code datagram} has the number and the uptime that this series has reached, by
+   * the series' clock or by that of a receiver that takes over. A delayed copy of another series
+   * has those only by chance.
+   */
+  boolean isContinuedBy(SflowDatagram datagram) {
+    long ageMs = Math.abs(datagram.captureMs() - first.captureMs());
+    if (isRenewedBy(datagram)) {
+      // Otherwise, copies that are sent again at a high rate would move the head step by step.
+      return measureDelayChangeMs(first, datagram) <= MAX_CLOCK_STEP_MS + ageMs / MAX_DRIFT_DIVISOR;
+    }
+    long gap = datagram.getSequence() - head.getSequence();
+    long meanIntervalMs =
+        (head.captureMs() - first.captureMs())
+            / Math.max(1, head.getSequence() - first.getSequence());
+    int uptimeStepMs = (int) (datagram.uptimeMs() - head.uptimeMs());
+    return !isReused
+        && gap > 0
+        && gap <= MAX_SEQUENCE_JITTER
+        && uptimeStepMs >= 0
+        && uptimeStepMs <= MAX_DELAY_JITTER_MS + meanIntervalMs
+        && datagram.captureMs() - head.captureMs() - uptimeStepMs > MAX_DELAY_JITTER_MS;
+  }
+
+  /**
+   * Like {@link CountedSet#findPossibleCountMs}. A span can last for hours, so the uptime dates a
+   * datagram more exactly.
+   */
+  long findPossibleCountMs(SflowDatagram datagram) {
+    long countMs = counted.findPossibleCountMs(datagram);
+    int earlierMs = (int) (head.uptimeMs() - datagram.uptimeMs());
+    return datagram.uptimeMs() == 0 || head.uptimeMs() == 0 || earlierMs < 0
+        ? countMs
+        : Math.min(countMs, head.captureMs() - earlierMs + MAX_DELAY_JITTER_MS + Windows.LENGTH_MS);
+  }
+
   /** Returns whether the numbers are low, and all their hashes are still retained. */
   boolean isNewBoot() {
     return head.getSequence() <= SflowHistory.MAX_RECENT_COUNT && !counted.hasSpans();
@@ -82,12 +134,23 @@ final class SflowLease {
 
   /** Returns 0 if an uptime is unknown. */
   long measureDelayChangeMs(SflowDatagram datagram) {
-    return datagram.uptimeMs() == 0 || head.uptimeMs() == 0
+    return measureDelayChangeMs(head, datagram);
+  }
+
+  static boolean haveEqualDelays(SflowDatagram earlier, SflowDatagram later) {
+    return measureDelayChangeMs(earlier, later) <= MAX_DELAY_JITTER_MS;
+  }
+
+  private static long measureDelayChangeMs(SflowDatagram earlier, SflowDatagram later) {
+    // The uptime wraps at 2^32.
+    return later.uptimeMs() == 0 || earlier.uptimeMs() == 0
         ? 0
         : Math.abs(
-            datagram.captureMs()
-                - head.captureMs()
-                - (int) (datagram.uptimeMs() - head.uptimeMs()));
+            (long)
+                (int)
+                    (later.captureMs()
+                        - earlier.captureMs()
+                        - (later.uptimeMs() - earlier.uptimeMs())));
   }
 
   long measureSequenceGap(SflowDatagram datagram) {
@@ -108,7 +171,7 @@ final class SflowLease {
   void writeTo(BinaryWriter writer) {
     SflowDatagram.writeAll(List.of(first, head), writer);
     counted.writeTo(writer);
-    writer.writeVarLong(endMs).writeBoolean(isReused);
+    writer.writeVarLong(endMs).writeByte((isReused ? REUSED : 0) | (isSuccessor ? SUCCESSOR : 0));
   }
 
   static SflowLease readFrom(BinaryReader reader) {
@@ -116,7 +179,9 @@ final class SflowLease {
     SflowLease lease =
         new SflowLease(ends.getFirst(), CountedSet.readFrom(reader), reader.readVarLong());
     lease.head = ends.getLast();
-    lease.isReused = reader.readBoolean();
+    int flags = reader.readByte();
+    lease.isReused = (flags & REUSED) != 0;
+    lease.isSuccessor = (flags & SUCCESSOR) != 0;
     return lease;
   }
 }

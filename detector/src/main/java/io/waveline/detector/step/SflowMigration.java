@@ -10,6 +10,8 @@ import java.util.TreeMap;
 
 /** Converts what the checkpoints of earlier releases know of counted sFlow datagrams to leases. */
 final class SflowMigration {
+  static final int FIRST_VERSION_WITH_LEASES = 3;
+
   /** The counted datagrams between two restarts of an agent's numbering. */
   private record Epoch(
       SequenceRanges sequences, long headSequence, long idleMs, List<Fingerprint> hashes) {
@@ -40,6 +42,20 @@ final class SflowMigration {
 
   private SflowMigration() {}
 
+  /** Reads version 3 of the section, which marks no successors and retains no hashes by age. */
+  static SflowHistory readLeases(BinaryReader reader) {
+    SflowHistory history = new SflowHistory();
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      StreamKey key = StreamKey.readFrom(reader);
+      // The end of the latest window and the need for more hashes follow from the leases.
+      var _ = reader.readVarLong() + reader.readByte();
+      AgentLeases agent = AgentLeases.decode(reader.readBytes());
+      agent.inferSuccessors();
+      history.putAgent(key, agent);
+    }
+    return history;
+  }
+
   /** Reads version 1 or 2 of the section, of a checkpoint that ends at {@code endMs}. */
   static SflowHistory readEpochs(BinaryReader reader, long endMs) {
     SflowHistory history = new SflowHistory();
@@ -59,6 +75,7 @@ final class SflowMigration {
                     : epoch.toLease(endMs - epoch.idleMs, 0, endMs));
         lease.isReused = epochs.stream().anyMatch(other -> other.idleMs < epoch.idleMs);
       }
+      agent.inferSuccessors();
       history.putAgent(key, agent);
     }
     return history;

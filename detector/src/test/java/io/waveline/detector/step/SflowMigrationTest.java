@@ -38,9 +38,9 @@ class SflowMigrationTest {
           .containsExactly(
               Novelty.UNKNOWN,
               Novelty.COPY,
-              Novelty.UNKNOWN,
+              Novelty.UNPROVEN,
               Novelty.NEW,
-              Novelty.UNKNOWN,
+              Novelty.UNPROVEN,
               Novelty.COPY);
     }
   }

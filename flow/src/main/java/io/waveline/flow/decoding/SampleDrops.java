@@ -1,53 +1,67 @@
 package io.waveline.flow.decoding;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import io.waveline.flow.decoding.SampleSources.Counters;
+import io.waveline.flow.decoding.SampleSources.Source;
 
-/** Turns the cumulative {@code drops} of each sFlow data source into newly dropped samples. */
+/**
+ * Turns the cumulative {@code drops} of one sFlow agent into newly dropped samples. Some agents
+ * count for each data source, and others repeat one total in all of them. The counter is taken as
+ * shared unless a source lags behind the total, or the sample pools confirm the sources' own drops.
+ */
 final class SampleDrops {
   static final int UNKNOWN = -1;
 
-  private static final int MAX_ENTRY_COUNT = 1 << 21;
-  private static final long ABSENT = -1;
+  /** Evidence of separate counters lasts for about this many samples. */
+  private static final int MEMORY_SAMPLE_COUNT = 1024;
 
-  /** By data source, and by agent for its latest sample: the drops, then the sample pool. */
-  private final Long2LongOpenHashMap counters = new Long2LongOpenHashMap();
+  private static final double DECAY = 1 - 1.0 / MEMORY_SAMPLE_COUNT;
+
+  private int highestDrops;
+
+  /** The samples for which a source's lag still shows separate counters. */
+  private int remainingLagSamples;
+
+  // The recent drops if the counters are separate, if they are shared, and by the sample pools.
+  private double separateCount;
+  private double sharedCount;
+  private double poolCount;
 
   /**
-   * Returns the samples dropped since the source's last sample, or {@link #UNKNOWN}. The first
-   * value is only a baseline, since the drops may be of any age.
+   * Returns the samples dropped since the last sample, or {@link #UNKNOWN}. A source's first value
+   * is only a baseline, since the drops may be of any age.
    */
-  int countNewDrops(long agentKey, long sourceId, int drops, int samplePool, int interval) {
-    if (counters.size() >= MAX_ENTRY_COUNT) {
-      counters.clear();
+  int countNewDrops(Source source, Counters sample, int interval) {
+    int sourceGrowth = sample.drops() - source.counters.drops();
+    if (source.hasSample && sourceGrowth < 0) {
+      // The agent has restarted.
+      highestDrops = sample.drops();
     }
-    long sourceKey = agentKey + HashCommon.mix(sourceId + 1);
-    long previous = counters.getOrDefault(sourceKey, ABSENT);
-    int dropCount = drops - (int) (previous >> Integer.SIZE);
-    if (previous != ABSENT
-        && dropCount < 0
-        && (isOverHalf(drops, (int) (previous >> Integer.SIZE))
-            || (samplePool - (int) previous < 0 && isOverHalf(samplePool, (int) previous)))) {
-      // A reordered sample; after a restart both counters are far lower.
-      return UNKNOWN;
+    int agentGrowth = 0;
+    if (sample.drops() != 0 && (highestDrops == 0 || sample.drops() - highestDrops > 0)) {
+      agentGrowth = Math.max(0, sample.drops() - highestDrops);
+      highestDrops = sample.drops();
     }
-    long present = (long) drops << Integer.SIZE | Integer.toUnsignedLong(samplePool);
-    counters.put(sourceKey, present);
-    if (drops == 0) {
-      // This source may not share the counter of the agent's other sources.
+    boolean isLagging = sample.drops() - source.agentDrops < 0;
+    source.agentDrops = highestDrops;
+    if (sample.drops() == 0) {
       return 0;
     }
-    int agentDropCount = drops - (int) (counters.put(agentKey, present) >> Integer.SIZE);
-    if (previous == ABSENT || dropCount < 0) {
+    if (!source.hasSample || sourceGrowth < 0) {
       return UNKNOWN;
     }
-    // Some agents repeat one counter in all sources. Its growth then exceeds a source's own pool.
-    long sampleCount = Integer.toUnsignedLong(samplePool - (int) previous) / Math.max(1, interval);
-    boolean isShared = dropCount > 2 * sampleCount && agentDropCount >= 0;
-    return isShared ? Math.min(dropCount, agentDropCount) : dropCount;
+    remainingLagSamples = isLagging ? MEMORY_SAMPLE_COUNT : Math.max(0, remainingLagSamples - 1);
+    separateCount = DECAY * separateCount + sourceGrowth;
+    sharedCount = DECAY * sharedCount + agentGrowth;
+    poolCount =
+        DECAY * poolCount
+            + (double) (sample.pool() - source.counters.pool()) / Math.max(1, interval)
+            - (sample.sequence() - source.counters.sequence());
+    return hasSeparateCounters() ? sourceGrowth : Math.min(sourceGrowth, agentGrowth);
   }
 
-  private static boolean isOverHalf(int counter, int previousCounter) {
-    return 2 * Integer.toUnsignedLong(counter) > Integer.toUnsignedLong(previousCounter);
+  /** A pool far above both counts is shared too, and shows nothing. */
+  private boolean hasSeparateCounters() {
+    return remainingLagSamples > 0
+        || (poolCount > (separateCount + sharedCount) / 2 && poolCount < 2 * separateCount);
   }
 }

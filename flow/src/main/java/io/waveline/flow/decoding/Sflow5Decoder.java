@@ -1,5 +1,6 @@
 package io.waveline.flow.decoding;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.waveline.common.IpAddress;
 import io.waveline.flow.BigEndian;
 import io.waveline.flow.Datagram;
@@ -48,9 +49,9 @@ final class Sflow5Decoder {
   private final PacketHeaders headers = new PacketHeaders();
   private final SampledHeaderReader headerReader = new SampledHeaderReader();
   private final FlowRecord record = new FlowRecord();
-  private final SampleDrops sampleDrops = new SampleDrops();
-  private Datagram datagram = new Datagram();
-  private long subAgent;
+  private final SampleSources sources = new SampleSources();
+
+  private SampleSources.Agent agent = new SampleSources.Agent();
   private long droppedSampleCount;
   private boolean hasUnreadableSample;
 
@@ -75,20 +76,28 @@ final class Sflow5Decoder {
     position = datagram.offset + 4;
     limit = datagram.offset + datagram.length;
     int addressType = readInt();
-    skipBytes(
-        switch (addressType) {
-          case 0 -> 0;
-          case 1 -> 4;
-          case 2 -> 16;
-          default ->
-              throw new MalformedDatagramException(
-                  "unknown sFlow agent address type " + addressType);
-        });
-    this.datagram = datagram;
+    int addressOffset =
+        skipBytes(
+            switch (addressType) {
+              case 0 -> 0;
+              case 1 -> 4;
+              case 2 -> 16;
+              default ->
+                  throw new MalformedDatagramException(
+                      "unknown sFlow agent address type " + addressType);
+            });
+
     droppedSampleCount = 0;
     hasUnreadableSample = false;
-    subAgent = readUnsignedInt();
+    long addressHash =
+        Hashing.komihash5_0().hashBytesToLong(data, addressOffset, position - addressOffset);
+    long subAgent = readUnsignedInt();
     long sequence = readUnsignedInt();
+    long uptimeMs = readUnsignedInt();
+    agent =
+        sources.getAgent(
+            SessionTable.computeKey(datagram, ExportProtocol.SFLOW5, subAgent, 0) + addressHash);
+    agent.gaps.startDatagram((int) sequence, (int) uptimeMs);
     writer.start(
         ExportProtocol.SFLOW5,
         datagram.sourceHigh,
@@ -97,7 +106,7 @@ final class Sflow5Decoder {
         subAgent,
         sequence,
         datagram.captureTimeUs / 1000);
-    writer.setUptimeMs(readUnsignedInt()).setLeaseToken(datagram.leaseToken);
+    writer.setUptimeMs(uptimeMs).setLeaseToken(datagram.leaseToken);
     record.startUs = datagram.captureTimeUs;
     record.endUs = datagram.captureTimeUs;
     for (long remaining = readUnsignedInt(); remaining > 0; remaining--) {
@@ -124,6 +133,7 @@ final class Sflow5Decoder {
           datagram.getSourceAddress(),
           "a sampled header is missing, truncated or of an unsupported protocol, so its load cannot be traced; sample at least 128 bytes of Ethernet frames");
     }
+    writer.setSampleGap(agent.gaps.getGap());
     return writer.finish(
         FlowMessageWriter.hashPayload(data, datagram.offset, datagram.length),
         1,
@@ -189,8 +199,12 @@ final class Sflow5Decoder {
             : BigEndian.getUnsignedInt(data, offset + 4);
     int rateOffset = offset + 4 + width;
     record.samplingInterval = Math.max(0, BigEndian.getInt(data, rateOffset));
-    int drops = BigEndian.getInt(data, rateOffset + 8);
-    countDrops(sourceId, drops, BigEndian.getInt(data, rateOffset + 4));
+    countMissingSamples(
+        sources.getSource(agent, sourceId),
+        new SampleSources.Counters(
+            BigEndian.getInt(data, offset),
+            BigEndian.getInt(data, rateOffset + 4),
+            BigEndian.getInt(data, rateOffset + 8)));
     int input = readInterface(rateOffset + 12, isExpanded);
     int output = readInterface(rateOffset + 12 + width, isExpanded);
     record.ingressIfindex = input;
@@ -204,10 +218,16 @@ final class Sflow5Decoder {
     }
   }
 
-  private void countDrops(long sourceId, int drops, int samplePool) {
-    long agentKey = SessionTable.computeKey(datagram, ExportProtocol.SFLOW5, subAgent, 0);
-    int dropCount =
-        sampleDrops.countNewDrops(agentKey, sourceId, drops, samplePool, record.samplingInterval);
+  private void countMissingSamples(SampleSources.Source source, SampleSources.Counters sample) {
+    if (source.hasSample && sample.isObsoletedBy(source.counters)) {
+      // Another copy, or a later datagram, has stated its drops.
+      writer.markDropCountPartial();
+      return;
+    }
+    int dropCount = agent.drops.countNewDrops(source, sample, record.samplingInterval);
+    agent.gaps.addSample(source, sample.sequence());
+    source.counters = sample;
+    source.hasSample = true;
     if (dropCount == SampleDrops.UNKNOWN) {
       writer.markDropCountPartial();
     } else {

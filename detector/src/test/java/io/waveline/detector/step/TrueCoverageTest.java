@@ -1,0 +1,261 @@
+package io.waveline.detector.step;
+
+import static io.waveline.window.StarFabric.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.detector.offline.WindowAnalyzer;
+import io.waveline.detector.step.WireExporter.Format;
+import io.waveline.flow.Datagram;
+import io.waveline.flow.Wire;
+import io.waveline.flow.decoding.DatagramDecoder;
+import io.waveline.flow.decoding.MalformedDatagramException;
+import io.waveline.window.StarFabric;
+import io.waveline.window.WindowContext;
+import io.waveline.window.verdict.WindowLine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares each window's status with the true coverage, from the datagrams' bytes on. */
+@Tag("integration")
+class TrueCoverageTest {
+  private static final int EXPORTER_COUNT = 16;
+  private static final int WINDOW_COUNT = 14;
+  private static final int WINDOW_MS = 5_000;
+  private static final int DATAGRAM_INTERVAL_MS = 50;
+  private static final int TEMPLATE_INTERVAL_MS = 10_000;
+
+  /** Loss before a stream's second message leaves no gap, and that can be its second template. */
+  private static final int FIRST_CHECKED_WINDOW = 2;
+
+  private static final int EVENT_WINDOW = 8;
+  private static final int FULL_SIZE = 12;
+
+  enum Loss {
+    NONE,
+    RANDOM,
+    ALTERNATE,
+    BURSTS,
+    FULL_DATAGRAMS,
+    SMALL_DATAGRAMS,
+    ALL_BUT_ONE_A_SECOND,
+    ALL_RECORDS,
+    DROPPED_SAMPLES
+  }
+
+  enum Delivery {
+    ONE_COPY,
+    TWO_COPIES,
+    /** Each datagram that is not lost reaches at least one of two relays. */
+    LOSSY_RELAY_PAIR
+  }
+
+  enum Event {
+    NONE,
+    RESTART,
+    /** The inventory loses four switches. They export for one more window. */
+    REMOVAL
+  }
+
+  /** The first {@code impairedCount} exporters have the loss, from {@code onsetMs} on. */
+  record Scenario(
+      Format format,
+      Loss loss,
+      double lossRate,
+      int impairedCount,
+      long onsetMs,
+      int portCount,
+      Delivery delivery,
+      Event event) {
+
+    static Scenario draw(Random random) {
+      Format format = pickElement(Format.values(), random);
+      Loss loss = pickElement(Loss.values(), random);
+      // The numbers of NetFlow v9 count datagrams, and nothing states the size of a lost one.
+      boolean isBySize = loss == Loss.FULL_DATAGRAMS || loss == Loss.SMALL_DATAGRAMS;
+      // NetFlow v5 sends nothing but records, so such a switch has never been heard.
+      boolean isUnheard = format == Format.NETFLOW5 && loss == Loss.ALL_RECORDS;
+      if ((isBySize && format == Format.NETFLOW9)
+          || (loss == Loss.DROPPED_SAMPLES && !format.isSflow())) {
+        return draw(random);
+      }
+      return new Scenario(
+          format,
+          loss,
+          pickElement(new Double[] {0.01, 0.1, 0.3, 0.9}, random),
+          pickElement(new Integer[] {2, 4, 8, EXPORTER_COUNT}, random),
+          random.nextBoolean() && !isUnheard ? 0 : random.nextLong(15_000, 30_000),
+          pickElement(new Integer[] {1, 4, 48}, random),
+          pickElement(Delivery.values(), random),
+          pickElement(Event.values(), random));
+    }
+
+    private static <T> T pickElement(T[] elements, Random random) {
+      return elements[random.nextInt(elements.length)];
+    }
+  }
+
+  private final List<DatagramDecoder> relays =
+      List.of(new DatagramDecoder((_, _) -> {}), new DatagramDecoder((_, _) -> {}));
+  private final List<byte[]> messages = new ArrayList<>();
+  private long emittedCount;
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("waveline.firstSeed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("waveline.seedCount", 60));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void statusIsRightInARandomScenario(long seed) throws MalformedDatagramException {
+    Random random = new Random(new Random(seed).nextLong());
+    assertStatusIsRight(Scenario.draw(random), random);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SFLOW, DROPPED_SAMPLES, 0.3, 16, 1, TWO_COPIES, NONE",
+    "SFLOW, DROPPED_SAMPLES, 0.9, 2, 1, ONE_COPY, NONE",
+    "SFLOW_WITH_SHARED_DROPS, DROPPED_SAMPLES, 0.01, 16, 48, ONE_COPY, NONE",
+    "SFLOW, FULL_DATAGRAMS, 0, 8, 1, ONE_COPY, NONE",
+    "SFLOW, FULL_DATAGRAMS, 0, 8, 48, LOSSY_RELAY_PAIR, NONE",
+    "IPFIX, ALTERNATE, 0, 4, 1, ONE_COPY, NONE",
+    "IPFIX, ALL_RECORDS, 0, 4, 1, ONE_COPY, NONE",
+    "NETFLOW9, ALL_RECORDS, 0, 4, 1, ONE_COPY, NONE",
+    "SFLOW, ALL_RECORDS, 0, 4, 1, ONE_COPY, NONE",
+    "IPFIX, ALL_BUT_ONE_A_SECOND, 0, 4, 1, ONE_COPY, NONE",
+    "IPFIX, NONE, 0, 0, 1, ONE_COPY, REMOVAL"
+  })
+  void statusIsRightWithLossFromTheStart(
+      Format format,
+      Loss loss,
+      double lossRate,
+      int impairedCount,
+      int portCount,
+      Delivery delivery,
+      Event event)
+      throws MalformedDatagramException {
+    assertStatusIsRight(
+        new Scenario(format, loss, lossRate, impairedCount, 0, portCount, delivery, event),
+        new Random(1));
+  }
+
+  private void assertStatusIsRight(Scenario scenario, Random random)
+      throws MalformedDatagramException {
+    List<WireExporter> exporters =
+        IntStream.range(0, EXPORTER_COUNT)
+            .mapToObj(
+                index ->
+                    new WireExporter(
+                        scenario.format, index, scenario.portCount, START_MS - 86_400_000, random))
+            .toList();
+    byte[] checkpoint = {};
+    List<String> wrongWindows = new ArrayList<>();
+    for (int window = 0; window < WINDOW_COUNT; window++) {
+      messages.clear();
+      emittedCount = 0;
+      for (int index = 0; index < countExporters(scenario, window - 1); index++) {
+        if (scenario.event == Event.RESTART && window == EVENT_WINDOW && index % 3 == 0) {
+          exporters.get(index).restart(START_MS + (long) WINDOW_MS * window - 1);
+        }
+        exportWindow(scenario, exporters.get(index), index, window, random);
+      }
+      WindowResult result =
+          WindowAnalyzer.analyze(createContext(scenario, window), checkpoint, messages);
+      checkpoint = result.checkpoint();
+      WindowLine line = result.verdict().window();
+      double truth = (double) line.recordCount() / emittedCount;
+      // A port states its drops with its next sample. Until then, it may as well be idle.
+      boolean hasUnstatedDrops =
+          scenario.loss == Loss.DROPPED_SAMPLES
+              && scenario.format == Format.SFLOW
+              && scenario.portCount > 4
+              && window == scenario.onsetMs / WINDOW_MS;
+      if (window >= FIRST_CHECKED_WINDOW
+          && !hasUnstatedDrops
+          && (line.status() == WindowLine.Status.COMPLETE ? truth < 0.93 : truth > 0.97)) {
+        wrongWindows.add("%d: %s, true %.3f".formatted(window, line.coverage(), truth));
+      }
+    }
+    assertThat(wrongWindows).as("%s", scenario).isEmpty();
+  }
+
+  private static int countExporters(Scenario scenario, int window) {
+    return EXPORTER_COUNT - (scenario.event == Event.REMOVAL && window >= EVENT_WINDOW ? 4 : 0);
+  }
+
+  private static WindowContext createContext(Scenario scenario, int window) {
+    return new StarFabric(countExporters(scenario, window))
+        .createContext(window, new StarFabric(countExporters(scenario, window - 1)));
+  }
+
+  private void exportWindow(
+      Scenario scenario, WireExporter exporter, int index, int window, Random random)
+      throws MalformedDatagramException {
+    for (int offsetMs = window * WINDOW_MS;
+        offsetMs < (window + 1) * WINDOW_MS;
+        offsetMs += DATAGRAM_INTERVAL_MS) {
+      long timeMs = START_MS + offsetMs;
+      if (offsetMs % TEMPLATE_INTERVAL_MS == 0 && scenario.format != Format.NETFLOW5) {
+        byte[] template = exporter.encodeDatagram(timeMs, 0);
+        deliverDatagram(template, index, timeMs, 0);
+        if (scenario.delivery == Delivery.LOSSY_RELAY_PAIR) {
+          deliverDatagram(template, index, timeMs, 1);
+        }
+      }
+      Loss loss =
+          index < scenario.impairedCount && offsetMs >= scenario.onsetMs
+              ? scenario.loss
+              : Loss.NONE;
+      int size = random.nextInt(20) == 0 ? FULL_SIZE : random.nextInt(1, 5);
+      emittedCount += size;
+      for (int remaining = loss == Loss.DROPPED_SAMPLES ? size : 0; remaining > 0; remaining--) {
+        if (random.nextDouble() < scenario.lossRate) {
+          exporter.dropSample();
+          size--;
+        }
+      }
+      byte[] payload = size == 0 ? null : exporter.encodeDatagram(timeMs, size);
+      if (payload != null && !isLost(loss, scenario.lossRate, offsetMs, index, size, random)) {
+        for (int relay : listReceivers(scenario.delivery, random)) {
+          deliverDatagram(payload, index, timeMs, relay);
+        }
+      }
+    }
+  }
+
+  private static boolean isLost(
+      Loss loss, double lossRate, int offsetMs, int index, int size, Random random) {
+    return switch (loss) {
+      case NONE, DROPPED_SAMPLES -> false;
+      case RANDOM -> random.nextDouble() < lossRate;
+      case ALTERNATE -> offsetMs / DATAGRAM_INTERVAL_MS % 2 == 1;
+      case BURSTS -> (offsetMs + 370 * index) % 7_000 < lossRate * 7_000;
+      case FULL_DATAGRAMS -> size == FULL_SIZE;
+      case SMALL_DATAGRAMS -> size == 1;
+      case ALL_BUT_ONE_A_SECOND -> (offsetMs + DATAGRAM_INTERVAL_MS) % 1000 != 0;
+      case ALL_RECORDS -> true;
+    };
+  }
+
+  private static List<Integer> listReceivers(Delivery delivery, Random random) {
+    return switch (delivery) {
+      case ONE_COPY -> List.of(0);
+      case TWO_COPIES -> List.of(0, 0);
+      case LOSSY_RELAY_PAIR -> random.nextInt(10) == 0 ? List.of(random.nextInt(2)) : List.of(0, 1);
+    };
+  }
+
+  private void deliverDatagram(byte[] payload, int index, long timeMs, int relay)
+      throws MalformedDatagramException {
+    Datagram datagram = Wire.createDatagram(1000 * timeMs, payload);
+    datagram.setSource(StarFabric.getExporter(index), Wire.PORT);
+    messages.add(relays.get(relay).decode(datagram).toByteArray());
+  }
+}

@@ -1,0 +1,132 @@
+package io.waveline.detector.step;
+
+import static io.waveline.flow.Wire.buildEthernet;
+import static io.waveline.flow.Wire.buildSet;
+import static io.waveline.flow.Wire.buildSflowStructure;
+import static io.waveline.flow.Wire.concat;
+import static io.waveline.flow.Wire.encode;
+
+import io.waveline.flow.Wire;
+import java.io.ByteArrayOutputStream;
+import java.util.Random;
+
+/** Encodes the datagrams of one switch of a {@code StarFabric}, independently of the encoders. */
+final class WireExporter {
+  private static final int SAMPLING_INTERVAL = 1000;
+  private static final long[] FIELDS = {8, 4, 12, 4, 7, 2, 11, 2, 4, 4, 1, 4, 2, 4, 22, 4, 21, 4};
+
+  /** A protocol and its rule of numbering. */
+  enum Format {
+    IPFIX,
+    IPFIX_COUNTING_ITS_OWN_RECORDS,
+    NETFLOW5,
+    NETFLOW9,
+    SFLOW,
+    SFLOW_WITH_SHARED_DROPS;
+
+    boolean isSflow() {
+      return this == SFLOW || this == SFLOW_WITH_SHARED_DROPS;
+    }
+  }
+
+  private final Format format;
+  private final long sourceAddress;
+  private final long destinationAddress;
+  private final Random random;
+  private final int portCount;
+  private long bootMs;
+  private int sequence;
+
+  // By sFlow data source.
+  private int[] sampleSequences = {};
+  private int[] samplePools = {};
+  private int[] dropCounts = {};
+  private int totalDropCount;
+
+  WireExporter(Format format, int index, int portCount, long bootMs, Random random) {
+    this.format = format;
+    this.portCount = portCount;
+    this.random = random;
+    sourceAddress = 0x0a000001L + index;
+    destinationAddress = 0x0a000001L + (index ^ 1);
+    restart(bootMs);
+    sequence = random.nextInt(1 << 20, Integer.MAX_VALUE);
+  }
+
+  void restart(long timeMs) {
+    bootMs = timeMs;
+    sequence = 0;
+    sampleSequences = new int[portCount];
+    samplePools = new int[portCount];
+    dropCounts = new int[portCount];
+    totalDropCount = 0;
+  }
+
+  /** The sFlow agent takes one sample and drops it. */
+  void dropSample() {
+    dropCounts[takeSample()]++;
+    totalDropCount++;
+  }
+
+  /** A datagram without records has the template, if the protocol has templates. */
+  byte[] encodeDatagram(long timeMs, int recordCount) {
+    long uptimeMs = timeMs - bootMs;
+    long second = timeMs / 1000;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    for (int index = 0; index < recordCount; index++) {
+      output.writeBytes(format.isSflow() ? encodeSample() : encodeRecord(uptimeMs));
+    }
+    byte[] records = output.toByteArray();
+    int first = sequence;
+    sequence += format.isSflow() || format == Format.NETFLOW9 ? 1 : recordCount;
+    return switch (format) {
+      case IPFIX, IPFIX_COUNTING_ITS_OWN_RECORDS ->
+          Wire.buildIpfix(
+              second,
+              format == Format.IPFIX ? first : sequence,
+              0,
+              recordCount == 0 ? Wire.buildIpfixTemplate(256, FIELDS) : buildSet(256, records));
+      case NETFLOW5 ->
+          concat(encode(2, 5, recordCount), encode(4, uptimeMs, second, 0, first, 0), records);
+      case NETFLOW9 ->
+          concat(
+              encode(2, 9, Math.max(1, recordCount)),
+              encode(4, uptimeMs, second, first, 0),
+              recordCount == 0 ? Wire.buildNetflow9Template(256, FIELDS) : buildSet(256, records));
+      case SFLOW, SFLOW_WITH_SHARED_DROPS ->
+          concat(encode(4, 5, 1, sourceAddress, 0, sequence, uptimeMs, recordCount), records);
+    };
+  }
+
+  private byte[] encodeRecord(long uptimeMs) {
+    byte[] addresses = encode(4, sourceAddress, destinationAddress);
+    byte[] ports = encode(2, random.nextInt(1024, 65_536), 443);
+    byte[] times = encode(4, uptimeMs, uptimeMs);
+    return format == Format.NETFLOW5
+        ? concat(addresses, encode(4, 0, 0x10002, 10, 14_000), times, ports, encode(4, 0x600, 0, 0))
+        : concat(addresses, ports, encode(4, 6, 14_000, 10), times);
+  }
+
+  /** Returns the data source of the sample. */
+  private int takeSample() {
+    int port = random.nextInt(portCount);
+    samplePools[port] += random.nextInt(1, 2 * SAMPLING_INTERVAL);
+    return port;
+  }
+
+  private byte[] encodeSample() {
+    int port = takeSample();
+    int drops = format == Format.SFLOW ? dropCounts[port] : totalDropCount;
+    byte[] frame =
+        buildEthernet(
+            0x0800,
+            encode(4, 0x450005dc, 0, 0x40060000, sourceAddress, destinationAddress),
+            encode(2, random.nextInt(1024, 65_536), 443),
+            encode(4, 1, 1, 0x5010ffff, 0));
+    return buildSflowStructure(
+        1,
+        encode(4, ++sampleSequences[port], port + 1, SAMPLING_INTERVAL, samplePools[port], drops),
+        encode(4, 1, 2, 1),
+        buildSflowStructure(1, encode(4, 1, 1518, 4, frame.length), frame));
+  }
+}

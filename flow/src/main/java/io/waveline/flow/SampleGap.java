@@ -1,0 +1,23 @@
+package io.waveline.flow;
+
+/**
+ * What the sequence numbers of an sFlow datagram's samples show of the datagrams that its receiver
+ * missed. Another receiver may have those, so only the ratio of the two values describes the loss.
+ *
+ * @param sampleCount the samples that are missing before those of this datagram
+ * @param datagramUnits the missed datagrams that had them, in {@link #UNITS_PER_DATAGRAM}. Each
+ *     counts with the share of the agent's samples that this datagram's data sources take
+ */
+public record SampleGap(int sampleCount, int datagramUnits) {
+  public static final int UNITS_PER_DATAGRAM = 1024;
+  public static final SampleGap NONE = new SampleGap(0, 0);
+
+  /** Keeps the ratio if a value exceeds the range of an int. */
+  public static SampleGap of(double sampleCount, double datagramCount) {
+    double units = Math.ceil(datagramCount * UNITS_PER_DATAGRAM);
+    double divisor = Math.max(1, Math.max(sampleCount, units) / Integer.MAX_VALUE);
+    return units == 0
+        ? NONE
+        : new SampleGap((int) (sampleCount / divisor), (int) (units / divisor));
+  }
+}

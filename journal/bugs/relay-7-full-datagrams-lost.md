@@ -1,0 +1,21 @@
+# relay-7: losing the full sFlow datagrams left windows complete at a true 86%
+
+Found by an independent model testing the relay.
+
+**Symptom.** A path dropped the 4% of datagrams that had 8 samples. Coverage was 0.96.
+
+**Cause.** A lost datagram was given the mean size of those that arrived. The samples' own sequence numbers were ignored.
+
+**Fix.** A relay states a sample gap in message version 7: the samples that it missed, and the datagrams that held them. Coverage multiplies the datagrams that
+are missing after deduplication by that ratio. A port shows its part of a gap only with its next sample, so each missed datagram is weighted by the port's share
+of the samples, and the unmeasured rest follows the ratio of the whole window. Numbers that skip without a missed datagram are not used.
+
+Adding the missed samples to the drops would count what the partner relay delivered. Sequence numbers for each port in the checkpoint would be exact, but need
+an entry for every port of the fabric. The first version measured from an agent's second sample on; with 48 ports and 95% loss, only ports that recurred early
+were measured, and 2 of 400 random scenarios had complete windows at 0.88. It now waits for four samples for each port.
+
+**Undecidable.** NetFlow v9 numbers only its datagrams. A lost one of 30 records and a lost one of 2 leave equal inputs.
+
+**Test.** `TrueCoverageTest`, with `FULL_DATAGRAMS` and `SMALL_DATAGRAMS`.
+
+**Cost.** Eight bytes in a message that follows a gap. Analyzers must be upgraded before relays.
