@@ -6,7 +6,9 @@ import static io.waveline.fabric.LiveDerivationTest.deriveTakeover;
 import static io.waveline.fabric.LiveDerivationTest.formatEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.fabric.forwarding.CompactedFeed;
 import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteBatch;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -59,8 +61,10 @@ final class DerivedTakeoverTest {
             formatEvent(10_000, "1-0", true));
     commitPredecessor(events.subList(0, earlierEventCount), committedMs);
 
-    applyNewRun(history, topology, String.join("", events), 11_000);
-    history.advanceWatermark(15_000);
+    CompactedFeed successor =
+        LiveDerivationTest.deriveFeed(topology, String.join("", events), 11_000);
+    history.apply(successor.createTakeover(committedMs));
+    history.apply(successor.addBatch(RouteBatch.of(List.of(), 15_000)));
 
     for (long timeMs : new long[] {Math.max(committedMs + 1, 10_000), 15_000}) {
       assertDownLinks(history, topology, timeMs, List.of("parallel"));

@@ -235,6 +235,11 @@ final class LiveDerivationTest {
 
   static RouteBatch deriveTakeover(
       Topology topology, String events, long watermarkMs, long committedMs) throws Exception {
+    return deriveFeed(topology, events, watermarkMs).createTakeover(committedMs);
+  }
+
+  static CompactedFeed deriveFeed(Topology topology, String events, long watermarkMs)
+      throws Exception {
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
     new DerivedRouteFeed(topology, new RouteFeedWriter(lines), _ -> {})
         .followEvents(
@@ -244,7 +249,7 @@ final class LiveDerivationTest {
             1_000);
     CompactedFeed feed = new CompactedFeed(/* replacesTables= */ false);
     feed.addBatch(parseLines(lines.toByteArray(), topology));
-    return feed.createTakeover(committedMs);
+    return feed;
   }
 
   static void assertDownLinks(

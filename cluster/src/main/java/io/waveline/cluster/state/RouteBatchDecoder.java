@@ -3,6 +3,7 @@ package io.waveline.cluster.state;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RegionSet;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
@@ -14,6 +15,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +64,11 @@ final class RouteBatchDecoder {
 
   private final Set<ContentHash> upcomingTopologies = new HashSet<>();
   private final Map<String, Set<String>> switchesByRegion = new HashMap<>();
+
+  /** If the batch resets regions: each switch's present feed, or else its first scheduled one. */
+  private final Map<String, String> feedsBySwitch = new LinkedHashMap<>();
+
+  private boolean hasRegionResets;
   private @Nullable RouteValidator currentValidator;
   private LongConsumer onAllocation = _ -> {};
 
@@ -107,13 +114,20 @@ final class RouteBatchDecoder {
           batch.listMarks().stream()
               .filter(mark -> mark.kind() == RouteUpdate.Kind.UNKNOWN_REGION)
               .forEach(mark -> switchesByRegion.put(mark.deviceName(), new LinkedHashSet<>()));
+          hasRegionResets =
+              batch.listMarks().stream()
+                  .map(RouteUpdate::kind)
+                  .anyMatch(kind -> kind.isRegional() && kind != RouteUpdate.Kind.UNKNOWN_REGION);
           return () -> compareNextTopology(batch);
         });
   }
 
   private void compareNextTopology(RouteBatch batch) {
     if (remainingTopologies.isEmpty()
-        || (mismatchedRows.isEmpty() && foreignRows.isEmpty() && switchesByRegion.isEmpty())) {
+        || (mismatchedRows.isEmpty()
+            && foreignRows.isEmpty()
+            && switchesByRegion.isEmpty()
+            && !hasRegionResets)) {
       runStep(
           () -> {
             List<String> unknownNames = reportMismatches(batch);
@@ -146,11 +160,16 @@ final class RouteBatchDecoder {
         }
       }
     }
+    if (hasRegionResets && isUpcoming) {
+      for (int device = 0; device < topology.getSwitchCount(); device++) {
+        feedsBySwitch.putIfAbsent(
+            topology.getDeviceName(device), topology.getDevice(device).routeFeed());
+      }
+    }
     for (int row : foreignRows.stream().toArray()) {
       // Stated times order the last updates of a switch's former feed, but not a takeover's marks.
       RouteUpdate update = batch.getUpdates().get(row);
-      boolean isOrdered =
-          update.kind() != RouteUpdate.Kind.RESET && update.kind() != RouteUpdate.Kind.SWEEP;
+      boolean isOrdered = !update.isResetMark() && update.kind() != RouteUpdate.Kind.SWEEP;
       if ((isUpcoming || isOrdered)
           && validator.isWritable(update.deviceName(), submission.regions())) {
         foreignRows.clear(row);
@@ -215,14 +234,26 @@ final class RouteBatchDecoder {
     return new RouteBatch(columns, batch.getWatermarkMs());
   }
 
+  /** A writer resets no switch of another writer's regions. */
+  private List<String> listSwitches(RouteUpdate mark) {
+    RegionSet writerFeeds = RegionSet.ofFeed(submission.regions());
+    List<String> names =
+        mark.kind() == RouteUpdate.Kind.UNKNOWN_REGION
+            ? List.copyOf(switchesByRegion.getOrDefault(mark.deviceName(), Set.of()))
+            : feedsBySwitch.entrySet().stream()
+                .filter(entry -> writerFeeds.contains(entry.getValue()))
+                .filter(
+                    entry ->
+                        mark.kind() == RouteUpdate.Kind.RESET_FEED
+                            || entry.getValue().equals(mark.deviceName()))
+                .map(Map.Entry::getKey)
+                .toList();
+    onAllocation.accept(MARK_BYTES * names.size());
+    return names;
+  }
+
   private Decoded encodeBatch(RouteBatch submitted, List<String> unknownNames) {
-    RouteBatch batch =
-        submitted.expandRegions(
-            region -> {
-              Set<String> names = switchesByRegion.getOrDefault(region, Set.of());
-              onAllocation.accept(MARK_BYTES * names.size());
-              return List.copyOf(names);
-            });
+    RouteBatch batch = submitted.expandMarks(this::listSwitches);
     byte[] encoded = submission.stamp() == null ? batch.encodeUnnumbered() : batch.encode();
     if (encoded.length > RouteAdmission.MAX_BATCH_BYTES) {
       throw new InvalidInputException(

@@ -126,7 +126,7 @@ final class RouteFeedModel {
     return isKnown ? Optional.of(table) : Optional.empty();
   }
 
-  private static Map<String, List<Integer>> createRoutes(Random random, String device, int count) {
+  static Map<String, List<Integer>> createRoutes(Random random, String device, int count) {
     List<List<Integer>> choices =
         device.equals("spine")
             ? List.of(List.of(), List.of(3), List.of(4), List.of(3, 4), List.of(4, 3))
@@ -140,23 +140,29 @@ final class RouteFeedModel {
     return routes;
   }
 
+  static String formatRoutes(long timeMs, String device, Map<String, List<Integer>> routes) {
+    return routes.entrySet().stream()
+        .map(
+            route ->
+                "\"device\":\"%s\",\"prefix\":\"%s\",\"next_hops\":%s"
+                    .formatted(device, route.getKey(), route.getValue()))
+        .map(fields -> formatLine(timeMs, fields))
+        .collect(joining());
+  }
+
+  static String formatSnapshot(long timeMs, String device, Map<String, List<Integer>> routes) {
+    String fields = "\"device\":\"" + device + "\",\"snapshot\":";
+    return formatLine(timeMs, fields + "\"begin\"")
+        + formatRoutes(timeMs, device, routes)
+        + formatLine(timeMs, fields + "\"end\"");
+  }
+
   private static String formatStatement(Statement statement) {
     long timeMs = statement.timeMs();
     String device = "\"device\":\"" + statement.device() + "\",";
-    String routes =
-        statement.routes().entrySet().stream()
-            .map(
-                route ->
-                    "\"prefix\":\"%s\",\"next_hops\":%s"
-                        .formatted(route.getKey(), route.getValue()))
-            .map(fields -> formatLine(timeMs, device + fields))
-            .collect(joining());
     return switch (statement.kind()) {
-      case CHANGE -> routes;
-      case SNAPSHOT ->
-          formatLine(timeMs, device + "\"snapshot\":\"begin\"")
-              + routes
-              + formatLine(timeMs, device + "\"snapshot\":\"end\"");
+      case CHANGE -> formatRoutes(timeMs, statement.device(), statement.routes());
+      case SNAPSHOT -> formatSnapshot(timeMs, statement.device(), statement.routes());
       case UNKNOWN -> formatLine(timeMs, device + "\"unknown\":true");
       case UNKNOWN_REGION -> formatLine(timeMs, "\"region\":\"\",\"unknown\":true");
     };

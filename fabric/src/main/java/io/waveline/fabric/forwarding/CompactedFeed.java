@@ -1,5 +1,6 @@
 package io.waveline.fabric.forwarding;
 
+import io.waveline.fabric.forwarding.FullTableMarker.MarkedBatch;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
@@ -7,11 +8,12 @@ import io.waveline.fabric.routes.RouteUpdate.Kind;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A route writer's copy of its input: the tables that its older batches give, and its recent
@@ -21,24 +23,34 @@ public final class CompactedFeed {
   /** The takeover of a slower writer can take the committed watermark back a little. */
   private static final long RECENT_SPAN_MS = 10_000;
 
-  private final boolean replacesTables;
+  private static final long NOT_BEHIND = Long.MIN_VALUE;
+
+  private final @Nullable FullTableMarker tableMarker;
   private final StatedRoutes tables = new StatedRoutes((_, _) -> {});
   private final Deque<RouteBatch> recentBatches = new ArrayDeque<>();
 
   /** For each device, the latest time in the first batch with its routes, which has its table. */
   private final Map<String, Long> tableTimesMs = new LinkedHashMap<>();
 
-  /** The devices of which a takeover replaces all that the cluster has. */
-  private final Set<String> replacedDevices = new LinkedHashSet<>();
+  /**
+   * For each device with a mark, the time from which the input alone determines its routes. That is
+   * {@link Long#MIN_VALUE} if no plain line, which may be a change, precedes the mark.
+   */
+  private final Map<String, Long> deviceMarkTimesMs = new LinkedHashMap<>();
 
-  /** The first mark of each region, if it precedes the lines of all devices. */
-  private final Map<String, RouteUpdate> initialMarks = new LinkedHashMap<>();
+  /** Like {@link #deviceMarkTimesMs}, for regions and the lines of all devices. */
+  private final Map<String, Long> regionMarkTimesMs = new LinkedHashMap<>();
 
   /** The latest mark of each region in the batches that are no longer recent. */
   private final Map<String, RegionMark> regionMarks = new LinkedHashMap<>();
 
+  private boolean hasSnapshots;
+  private boolean hasStoodBy;
   private long latestSnapshotMs = Long.MIN_VALUE;
   private long watermarkMs = Long.MIN_VALUE;
+
+  /** The cluster's watermark at the latest takeover, while the input has not passed it. */
+  private long awaitedWatermarkMs = NOT_BEHIND;
 
   private record RegionMark(RouteUpdate mark, boolean followsSnapshots) {}
 
@@ -47,29 +59,47 @@ public final class CompactedFeed {
    * replace only restored routes, and are otherwise changes.
    */
   public CompactedFeed(boolean replacesTables) {
-    this.replacesTables = replacesTables;
+    tableMarker = replacesTables ? new FullTableMarker() : null;
   }
 
   /** Records the next batch of the input, and returns what the active writer sends for it. */
-  public RouteBatch addBatch(RouteBatch batch) {
+  public RouteBatch addBatch(RouteBatch input) {
+    MarkedBatch marked =
+        tableMarker == null ? new MarkedBatch(input, Set.of()) : tableMarker.markTables(input);
+    RouteBatch batch = marked.batch();
     Map<String, Long> newTableTimesMs = recordDevices(batch);
+    tableTimesMs.putAll(newTableTimesMs);
     long resetTimeMs = watermarkMs + 1;
     watermarkMs = Math.max(watermarkMs, batch.getWatermarkMs());
     if (batch.getUpdateCount() > 0) {
       recentBatches.add(batch);
     }
+    if (awaitedWatermarkMs != NOT_BEHIND && watermarkMs > awaitedWatermarkMs) {
+      if (!deviceMarkTimesMs.isEmpty() || !regionMarkTimesMs.isEmpty()) {
+        return createTakeover(awaitedWatermarkMs);
+      }
+      awaitedWatermarkMs = NOT_BEHIND;
+    }
     if (newTableTimesMs.isEmpty()) {
       return batch;
     }
-    tableTimesMs.putAll(newTableTimesMs);
     RouteColumns columns = new RouteColumns();
-    if (replacesTables) {
-      replacedDevices.addAll(newTableTimesMs.keySet());
-      addResets(newTableTimesMs.keySet(), resetTimeMs, columns::add);
+    if (awaitedWatermarkMs == NOT_BEHIND) {
+      marked
+          .deviceNames()
+          .forEach(name -> RouteUpdate.createResetMarks(resetTimeMs, name).forEach(columns::add));
     }
     batch.getUpdates().forEach(columns::add);
     addSweeps(newTableTimesMs, columns::add);
     return new RouteBatch(columns, batch.getWatermarkMs());
+  }
+
+  /**
+   * Records that another writer was active beside this live one, so their inputs are independent.
+   * If this one marks its tables, its takeover leaves no switch known that it has not stated.
+   */
+  public void recordStandby() {
+    hasStoodBy = true;
   }
 
   /** Frees the batches that a cluster with the watermark {@code committedMs} has no use for. */
@@ -95,26 +125,29 @@ public final class CompactedFeed {
 
   /**
    * Returns a batch that states the whole input to a cluster with the watermark {@code
-   * committedMs}. Devices with snapshots are unknown from that time until the input has them.
+   * committedMs}. It replaces all that the cluster has of the devices and regions that the input
+   * determines at that time. An input that has not passed {@code committedMs} lacks changes that
+   * the cluster has, so stated times merge the two, and {@link #addBatch} replaces them later.
    */
   public RouteBatch createTakeover(long committedMs) {
     compactBatches(committedMs);
     long fromMs = Math.min(committedMs, watermarkMs) + 1;
+    long tablesMs = tables.getWatermarkMs() + 1;
     RouteColumns columns = new RouteColumns();
     Consumer<RouteUpdate> output =
         update -> columns.add(update.withTimeMs(Math.max(fromMs, update.timeMs())));
-    if (committedMs != Long.MIN_VALUE) {
-      addResets(replacedDevices, fromMs, output);
-      initialMarks.values().stream()
-          .filter(mark -> mark.timeMs() > fromMs)
-          .map(
-              mark ->
-                  RouteUpdate.createMark(
-                      mark.kind(), Math.min(fromMs, mark.statedTimeMs()), mark.deviceName()))
-          .forEach(output);
+    awaitedWatermarkMs = watermarkMs > committedMs ? NOT_BEHIND : committedMs;
+    if (committedMs != Long.MIN_VALUE && awaitedWatermarkMs == NOT_BEHIND) {
+      if (hasStoodBy && marksAllTables()) {
+        output.accept(RouteUpdate.createMark(Kind.RESET_FEED, fromMs, ""));
+      }
+      long restatedMs = Math.max(fromMs, tablesMs);
+      listMarkedNames(regionMarkTimesMs, restatedMs)
+          .forEach(name -> output.accept(RouteUpdate.createMark(Kind.RESET_REGION, fromMs, name)));
+      listMarkedNames(deviceMarkTimesMs, restatedMs)
+          .forEach(name -> RouteUpdate.createResetMarks(fromMs, name).forEach(output));
     }
     addRegionMarks(/* followsSnapshots= */ false, output);
-    long tablesMs = tables.getWatermarkMs() + 1;
     for (String name : tables.listDeviceNames()) {
       tables.getTable(name).restateTable(name, tablesMs, output);
     }
@@ -136,13 +169,13 @@ public final class CompactedFeed {
     List<RouteUpdate> updates = takeover.getUpdates();
     Map<String, Long> timesMs = new LinkedHashMap<>();
     for (RouteUpdate update : updates) {
-      if (update.kind() == Kind.SNAPSHOT
-          || (replacesTables && replacedDevices.contains(update.deviceName()))) {
+      if (update.kind() == Kind.SNAPSHOT) {
         timesMs.merge(update.deviceName(), update.timeMs(), Math::min);
       }
     }
     RouteColumns columns = new RouteColumns();
-    timesMs.forEach((name, timeMs) -> addResets(Set.of(name), timeMs, columns::add));
+    timesMs.forEach(
+        (name, timeMs) -> columns.add(RouteUpdate.createMark(Kind.RESET, timeMs, name)));
     updates.forEach(columns::add);
     return new RouteBatch(columns, watermarkMs);
   }
@@ -152,17 +185,18 @@ public final class CompactedFeed {
     Map<String, Long> newTimesMs = new LinkedHashMap<>();
     for (RouteUpdate update : batch.getUpdates()) {
       String name = update.deviceName();
+      boolean isFirstLine =
+          tableTimesMs.isEmpty() && newTimesMs.isEmpty() && deviceMarkTimesMs.isEmpty();
       if (update.kind() == Kind.ROUTE) {
         if (!tableTimesMs.containsKey(name)) {
           newTimesMs.merge(name, update.timeMs(), Math::max);
         }
       } else if (update.kind() == Kind.UNKNOWN_REGION) {
-        if (tableTimesMs.isEmpty() && newTimesMs.isEmpty() && replacedDevices.isEmpty()) {
-          initialMarks.putIfAbsent(name, update);
-        }
-      } else if (update.kind() == Kind.SNAPSHOT
-          || !(tableTimesMs.containsKey(name) || newTimesMs.containsKey(name))) {
-        replacedDevices.add(name);
+        regionMarkTimesMs.merge(name, isFirstLine ? Long.MIN_VALUE : update.timeMs(), Math::min);
+      } else {
+        boolean isFirst = !tableTimesMs.containsKey(name) && !newTimesMs.containsKey(name);
+        deviceMarkTimesMs.merge(name, isFirst ? Long.MIN_VALUE : update.timeMs(), Math::min);
+        hasSnapshots |= update.kind() == Kind.SNAPSHOT;
       }
     }
     return newTimesMs;
@@ -175,12 +209,24 @@ public final class CompactedFeed {
         .forEach(output);
   }
 
-  private static void addResets(Set<String> names, long timeMs, Consumer<RouteUpdate> output) {
-    names.forEach(name -> output.accept(RouteUpdate.createMark(Kind.RESET, timeMs, name)));
+  /** Returns whether the input has marks, and no device's lines begin with a plain one. */
+  private boolean marksAllTables() {
+    return !deviceMarkTimesMs.isEmpty()
+        && tableTimesMs.keySet().stream()
+            .allMatch(name -> deviceMarkTimesMs.getOrDefault(name, 0L) == Long.MIN_VALUE);
   }
 
-  private static void addSweeps(Map<String, Long> timesMs, Consumer<RouteUpdate> output) {
-    timesMs.forEach(
-        (name, timeMs) -> output.accept(RouteUpdate.createMark(Kind.SWEEP, timeMs, name)));
+  private static Stream<String> listMarkedNames(Map<String, Long> markTimesMs, long throughMs) {
+    return markTimesMs.entrySet().stream()
+        .filter(mark -> mark.getValue() <= throughMs)
+        .map(Map.Entry::getKey);
+  }
+
+  /** If an input marks its tables as snapshots, the first plain lines of a device are changes. */
+  private void addSweeps(Map<String, Long> timesMs, Consumer<RouteUpdate> output) {
+    if (!hasSnapshots) {
+      timesMs.forEach(
+          (name, timeMs) -> output.accept(RouteUpdate.createMark(Kind.SWEEP, timeMs, name)));
+    }
   }
 }

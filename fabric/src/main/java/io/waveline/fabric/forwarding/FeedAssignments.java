@@ -3,19 +3,24 @@ package io.waveline.fabric.forwarding;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
+import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.fabric.routes.RouteUpdate.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 
 /**
  * Which route feed each switch had at which time. A feed's watermark confirms a switch's routes
- * only after a writer of that feed has stated them, so a switch is unknown from a move until then.
+ * only after a writer of that feed has stated its table, so a switch is unknown from a move until
+ * then.
  */
 final class FeedAssignments {
   private static final long NOT_STATED = Long.MAX_VALUE;
@@ -25,6 +30,9 @@ final class FeedAssignments {
 
   /** The feeds of the writer that stated each switch last. */
   private final Map<String, RegionSet> writerFeedsBySwitch = new HashMap<>();
+
+  /** False until {@link #recordTables}, so that the moves of earlier releases keep their effect. */
+  boolean requiresTables;
 
   /**
    * A switch's feed from {@code fromMs} until the next assignment.
@@ -90,7 +98,12 @@ final class FeedAssignments {
           String feed = feedsBySwitch.get(name);
           if (feed != null && !feed.equals(kept.getLast().feed())) {
             RegionSet writerFeeds = writerFeedsBySwitch.get(name);
-            boolean isStated = writerFeeds == null ? !hasRegionalFeeds : writerFeeds.contains(feed);
+            // A writer need not have followed the switch while another writer's feed had it.
+            boolean isStated =
+                writerFeeds == null
+                    ? !hasRegionalFeeds
+                    : writerFeeds.contains(feed)
+                        && (!requiresTables || writerFeeds.contains(kept.getLast().feed()));
             // A scheduled move may be logged again after its feed has stated the switch.
             long statedMs =
                 assignments.stream()
@@ -104,7 +117,29 @@ final class FeedAssignments {
         });
   }
 
-  /** Records the rows of a writer of {@code writerFeeds}, which are after {@code watermarkMs}. */
+  /** Records the tables in a batch of a writer of {@code writerFeeds}. */
+  void recordTables(RouteBatch batch, RegionSet writerFeeds, StatedRoutes stated) {
+    requiresTables = true;
+    Set<String> switchNames = new HashSet<>();
+    for (String name : batch.getDeviceNames()) {
+      RegionSet previousFeeds = writerFeedsBySwitch.get(name);
+      if (assignmentsBySwitch.containsKey(name)) {
+        switchNames.add(name);
+      } else if (previousFeeds == null) {
+        writerFeedsBySwitch.put(name, writerFeeds);
+      } else if (!previousFeeds.equals(writerFeeds)) {
+        // Changes alone add no feed, and the former writer may no longer serve the others.
+        writerFeedsBySwitch.put(name, previousFeeds.intersect(writerFeeds));
+        switchNames.add(name);
+      }
+    }
+    for (RouteUpdate table : TableStatements.listTables(batch, switchNames, stated)) {
+      recordStatement(
+          table.deviceName(), writerFeeds, Math.max(table.timeMs(), stated.getWatermarkMs() + 1));
+    }
+  }
+
+  /** Takes any route for a whole table. The rows take effect after {@code watermarkMs}. */
   void recordStatements(RouteColumns columns, RegionSet writerFeeds, long watermarkMs) {
     for (int row = 0; row < columns.size(); row++) {
       if (columns.getKind(row) == Kind.ROUTE || columns.getKind(row) == Kind.SNAPSHOT) {

@@ -81,6 +81,7 @@ public final class RoutingHistory {
       if (reader.getRemaining() > 0) {
         history.recentRequests.restoreFrom(reader);
       }
+      history.assignments.requiresTables = reader.getRemaining() > 0 && reader.readBoolean();
     }
     routes.forEach((name, rows) -> history.getSlot(name).routes = new DeviceHistory(rows));
     history.maxHeapBytes = history.estimateHeapBytes();
@@ -120,6 +121,7 @@ public final class RoutingHistory {
           slot.verifiedSpans.writeTo(writer);
         });
     recentRequests.writeTo(writer);
+    writer.writeBoolean(assignments.requiresTables);
     return writer.toByteArray();
   }
 
@@ -172,7 +174,7 @@ public final class RoutingHistory {
   /**
    * Gives the switches the route feeds of {@code topology} from {@code fromMs}, or from after the
    * watermark if that is later. The routes of one that changes its feed are unknown until a writer
-   * of the new feed has stated them.
+   * of the new feed has stated its whole table.
    *
    * @param hasRegionalFeeds false if all routes so far are of a feed of the whole fabric
    */
@@ -184,7 +186,11 @@ public final class RoutingHistory {
 
   /** Records that the writer of {@code writerFeeds} has sent {@code batch}. */
   public void recordWriter(RouteBatch batch, RegionSet writerFeeds) {
-    assignments.recordStatements(batch.getColumns(), writerFeeds, getWatermarkMs());
+    if (batch.getFormat().takesAnyRouteForTable()) {
+      assignments.recordStatements(batch.getColumns(), writerFeeds, getWatermarkMs());
+    } else {
+      assignments.recordTables(batch, writerFeeds, stated);
+    }
   }
 
   /** Marks all routes as those of a backup; see {@link RouteUpdate.Kind#RESET}. */

@@ -99,7 +99,8 @@ final class StatedTable {
       case ORDER_VERIFIED -> isOrderVerified |= statedTimeMs == snapshotTimeMs;
       case RESET -> resetEntries(timeMs, changes);
       case SWEEP -> removeEntries(entry -> entry.statedTimeMs() == STALE_TIME_MS, timeMs, changes);
-      case UNKNOWN_REGION -> throw new IllegalArgumentException("a region has no table");
+      case UNKNOWN_REGION, RESET_REGION, RESET_FEED ->
+          throw new IllegalArgumentException("a region has no table");
     }
     if (isUnknown() != wasUnknown || isOrderVerified != wasOrderVerified) {
       changes.setFlags(timeMs, isUnknown(), isOrderVerified);
@@ -227,6 +228,11 @@ final class StatedTable {
   Entry getEntry(Prefix prefix) {
     Entry entry = entries.get(prefix);
     return entry == null ? new Entry(NO_TIME, NextHops.WITHDRAWN) : entry;
+  }
+
+  boolean hasOnlyRoutesOf(Set<Prefix> prefixes) {
+    return entries.keySet().stream()
+        .allMatch(prefix -> prefixes.contains(prefix) || getEntry(prefix).isWithdrawal());
   }
 
   boolean hasEntries() {

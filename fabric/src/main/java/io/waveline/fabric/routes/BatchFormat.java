@@ -7,6 +7,14 @@ package io.waveline.fabric.routes;
  * @param scopeSwitchCount in version 2, the number of switches in them, or 0 if it is unknown
  */
 public record BatchFormat(int version, String scopeName, int scopeSwitchCount) {
-  /** Version 1 lacks the stated times, and version 2 the marks. */
-  static final BatchFormat CURRENT = new BatchFormat(3, "", 0);
+  /**
+   * Version 1 lacks the stated times, and version 2 the marks. Version 4 has the encoding of
+   * version 3 and its own number after the columns, so that the previous release can read it.
+   */
+  static final BatchFormat CURRENT = new BatchFormat(4, "", 0);
+
+  /** Returns whether any route of a moved switch's new feed counts as its whole table. */
+  public boolean takesAnyRouteForTable() {
+    return version < 4;
+  }
 }

@@ -84,7 +84,8 @@ public final class RouteBatch {
     BatchFormat format =
         version == 2 && reader.getRemaining() > 0
             ? new BatchFormat(version, reader.readString(), reader.readVarInt())
-            : new BatchFormat(version, "", 0);
+            : new BatchFormat(
+                version == VERSION && body.getRemaining() > 0 ? body.readVarInt() : version, "", 0);
     boolean hasDigest = version >= 3 && reader.getRemaining() > 0;
     return new RouteBatch(
         columns, watermarkMs, hasDigest ? reader.readLong() : NO_REQUEST_DIGEST, format);
@@ -119,6 +120,7 @@ public final class RouteBatch {
       columns.writeTo(body);
       columns.writeStatedTimes(body);
       columns.writeKinds(body);
+      body.writeVarLong(BatchFormat.CURRENT.version());
       frame = Compression.compress(body.toByteArray());
     }
     return new BinaryWriter().writeByte(VERSION).writeLong(watermarkMs).writeBytes(frame);
@@ -164,19 +166,28 @@ public final class RouteBatch {
 
   /** Replaces each mark of a region with marks of the switches that {@code listSwitches} names. */
   public RouteBatch expandRegions(Function<String, List<String>> listSwitches) {
-    if (listMarks().stream().noneMatch(mark -> mark.kind() == Kind.UNKNOWN_REGION)) {
+    return expandMarks(mark -> listSwitches.apply(mark.deviceName()));
+  }
+
+  /** Like {@link #expandRegions}, with the switches that {@code listSwitches} gives each mark. */
+  public RouteBatch expandMarks(Function<RouteUpdate, List<String>> listSwitches) {
+    if (listMarks().stream().noneMatch(mark -> mark.kind().isRegional())) {
       return this;
     }
     RouteColumns expanded = new RouteColumns();
     for (RouteUpdate update : getUpdates()) {
-      if (update.kind() != Kind.UNKNOWN_REGION) {
+      if (!update.kind().isRegional()) {
         expanded.add(update);
         continue;
       }
-      for (String name : listSwitches.apply(update.deviceName())) {
-        expanded.add(
-            RouteUpdate.createMark(Kind.UNKNOWN, update.statedTimeMs(), name)
-                .withTimeMs(update.timeMs()));
+      for (String name : listSwitches.apply(update)) {
+        if (update.kind() == Kind.UNKNOWN_REGION) {
+          expanded.add(
+              RouteUpdate.createMark(Kind.UNKNOWN, update.statedTimeMs(), name)
+                  .withTimeMs(update.timeMs()));
+        } else {
+          RouteUpdate.createResetMarks(update.timeMs(), name).forEach(expanded::add);
+        }
       }
     }
     return new RouteBatch(expanded, watermarkMs);

@@ -2,6 +2,7 @@ package io.waveline.fabric.routes;
 
 import io.waveline.fabric.Prefix;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -37,7 +38,16 @@ public record RouteUpdate(
     /** Withdraws the entries that have not been stated again since a {@link #RESET}. */
     SWEEP,
     /** Follows a {@link #SNAPSHOT} whose source has the next hops in the order of the switch. */
-    ORDER_VERIFIED
+    ORDER_VERIFIED,
+    /** Stands for {@link #createResetMarks} of each switch in the region {@code deviceName}. */
+    RESET_REGION,
+    /** Like {@link #RESET_REGION}, for all regions of the writer. The name is empty. */
+    RESET_FEED;
+
+    /** Such marks are replaced with those of switches before a batch is logged or applied. */
+    public boolean isRegional() {
+      return this == UNKNOWN_REGION || this == RESET_REGION || this == RESET_FEED;
+    }
   }
 
   public RouteUpdate {
@@ -60,6 +70,18 @@ public record RouteUpdate(
   public static RouteUpdate createMark(Kind kind, long timeMs, String deviceName) {
     return new RouteUpdate(
         timeMs, deviceName, MARK_PREFIX, NextHops.WITHDRAWN.ifindexes, timeMs, kind);
+  }
+
+  /** Returns a {@link Kind#RESET} that only a snapshot ends, whatever that snapshot's time. */
+  public static List<RouteUpdate> createResetMarks(long timeMs, String deviceName) {
+    return List.of(
+        createMark(Kind.RESET, timeMs, deviceName),
+        createMark(Kind.UNKNOWN, Math.min(0, timeMs), deviceName).withTimeMs(timeMs));
+  }
+
+  /** Returns whether this is one of {@link #createResetMarks}. */
+  public boolean isResetMark() {
+    return kind == Kind.RESET || (kind == Kind.UNKNOWN && statedTimeMs <= 0);
   }
 
   public RouteUpdate withTimes(long newTimeMs, long newStatedTimeMs) {

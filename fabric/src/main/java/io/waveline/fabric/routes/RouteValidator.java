@@ -39,6 +39,10 @@ public final class RouteValidator {
 
   public Optional<Mismatch> findMismatch(RouteUpdate update) {
     String name = update.deviceName();
+    if (update.kind() == RouteUpdate.Kind.RESET_REGION
+        || update.kind() == RouteUpdate.Kind.RESET_FEED) {
+      return Optional.empty();
+    }
     if (update.kind() == RouteUpdate.Kind.UNKNOWN_REGION) {
       return listSwitches(name).isEmpty()
           ? Optional.of(

@@ -145,8 +145,7 @@ final class RouteQueue {
 
   private RouteWriter getWriter() {
     if (writer == null) {
-      writer =
-          new RouteWriter(Long.toHexString(loop.getRandom().nextLong()), options.replacesTables());
+      writer = new RouteWriter(Long.toHexString(loop.getRandom().nextLong()), options);
     }
     return writer;
   }

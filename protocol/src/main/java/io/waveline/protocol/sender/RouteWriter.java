@@ -25,6 +25,7 @@ final class RouteWriter {
   record Request(WriterStamp stamp, Supplier<RouteBatch> batch) {}
 
   private final String writerId;
+  private final boolean isLive;
   private final CompactedFeed feed;
   private long epoch;
 
@@ -42,9 +43,10 @@ final class RouteWriter {
   private long silenceMs;
   private boolean hasLoggedStandby;
 
-  RouteWriter(String writerId, boolean replacesTables) {
+  RouteWriter(String writerId, RouteFeedOptions options) {
     this.writerId = writerId;
-    feed = new CompactedFeed(replacesTables);
+    isLive = options.timing() == RouteFeedOptions.Timing.LIVE;
+    feed = new CompactedFeed(options.replacesTables());
   }
 
   RouteProgress getProgress(long waitMs) {
@@ -82,9 +84,13 @@ final class RouteWriter {
     WriterStamp stamp = new WriterStamp(writerId, epoch, sequence);
     long knownCommittedMs = committedMs;
     long watermarkMs = inputWatermarkMs;
+    boolean isLiveStandby = isLive && hasLoggedStandby && !hasInputEnded;
     return new Request(
         stamp,
         () -> {
+          if (isLiveStandby && stamp.isTakeover()) {
+            feed.recordStandby();
+          }
           List<RouteBatch> recorded = batches.stream().map(feed::addBatch).toList();
           feed.compactBatches(knownCommittedMs);
           if (stamp.isStatusRequest()) {
