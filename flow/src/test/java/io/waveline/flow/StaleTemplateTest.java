@@ -66,6 +66,23 @@ class StaleTemplateTest {
     assertThat(sink.records).hasSize(recordCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5002, 2", "3, 0"})
+  void savedTemplatesWithACounterEachApplyIfTheirOwnSequencesContinue(
+      long sequence, int recordCount) {
+    byte[] otherData = buildSet(257, RECORD);
+    for (int second = 0; second < 2; second++) {
+      sendIpfix(second, 5000 + second, buildIpfixTemplate(257, FIELDS), otherData);
+      sendIpfix(second, 900_000 + second, TEMPLATE, DATA);
+    }
+    restartRelay();
+
+    sendIpfix(30, sequence, otherData);
+    sendIpfix(30, 900_002, DATA);
+
+    assertThat(sink.records).hasSize(recordCount);
+  }
+
   @Test
   void delayedCopyIsNoRestart() {
     sendIpfix(0, 5000, TEMPLATE, DATA);

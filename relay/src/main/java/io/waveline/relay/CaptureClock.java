@@ -90,11 +90,13 @@ final class CaptureClock {
       isConfirmedByExportTime = message.getProtocol() != ExportProtocol.SFLOW5;
     }
     if (isVoting() && message.getProtocol() != ExportProtocol.SFLOW5) {
-      agreeingExporters.add(message.getExporter());
+
       // Most export times are rounded down to a second.
       long leadUs =
           (message.getExportTimeMs() / 1000 * 1000 + 500) * 1000 - (lastUpdateUs + offsetUs);
-      systemClockLead += Math.abs(leadUs - errorUs) < Math.abs(leadUs) ? 1 : -1;
+      boolean isNearerToSystemClock = Math.abs(leadUs - errorUs) < Math.abs(leadUs);
+      (isNearerToSystemClock ? systemClockExporters : agreeingExporters).add(message.getExporter());
+      systemClockLead += isNearerToSystemClock ? 1 : -1;
     }
   }
 

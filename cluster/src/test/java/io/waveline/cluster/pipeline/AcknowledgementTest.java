@@ -227,7 +227,8 @@ class AcknowledgementTest {
   private void deliverSflowRestart() {
     cluster.commitRoutes(getWindowStartMs(10_000));
     deliverWindow(0, createSflowMessages(0, 17_000, 1));
-    deliverWindow(1, createSflowMessages(1, 1, 2));
+    // The hash of number 96 is retained, so it shows the restart. Number 101 continues it.
+    deliverWindow(120, List.of(createSflowMessages(120, 96, 2).getLast()));
   }
 
   @Test

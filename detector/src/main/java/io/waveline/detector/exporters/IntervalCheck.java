@@ -33,6 +33,15 @@ final class IntervalCheck {
   /** Beside packet sampling, a doubt begins only below this multiple of the median load. */
   private static final double MAX_UNDERSTATED_OCTET_RATIO = 0.5;
 
+  /**
+   * Records of at most two full packets show that most flows are missed, so that a shorter interval
+   * would give many more records.
+   */
+  private static final double MAX_SPARSE_RECORD_OCTETS = 3_000;
+
+  /** Beside such peers, a doubt also begins below this multiple of their records, at any load. */
+  private static final double MAX_SPARSE_RECORD_RATIO = 1.5;
+
   /** An existing correction is kept until the figures are this factor inside the limits. */
   private static final double HYSTERESIS_FACTOR = 2;
 
@@ -57,7 +66,12 @@ final class IntervalCheck {
   /**
    * A rack's interval, flow rate and usual utilization, each divided by the median of its peers.
    */
-  private record Ratios(double interval, double flows, double octets, boolean peersSamplePackets) {}
+  private record Ratios(
+      double interval,
+      double flows,
+      double octets,
+      boolean peersSamplePackets,
+      boolean arePeersSparse) {}
 
   private IntervalCheck() {}
 
@@ -95,6 +109,9 @@ final class IntervalCheck {
     double presentFlowRate = computeMedian(peers, rack -> rack.present.flowRate);
     double peerUtilization = computeMedian(peers, rack -> rack.usual.utilization);
     double usualFlowRate = computeMedian(peers, rack -> rack.usual.flowRate);
+    boolean arePeersSparse =
+        computeMedian(peers, rack -> rack.usual.utilization / rack.usual.flowRate)
+            <= MAX_SPARSE_RECORD_OCTETS;
     for (Rack rack : racks) {
       double intervalRatio = rack.interval / interval;
       double octetRatio = rack.usual.utilization / peerUtilization;
@@ -106,12 +123,14 @@ final class IntervalCheck {
                       intervalRatio,
                       rack.present.flowRate / presentFlowRate,
                       octetRatio,
-                      samplesPackets),
+                      samplesPackets,
+                      arePeersSparse),
                   new Ratios(
                       intervalRatio,
                       rack.usual.flowRate / usualFlowRate,
                       octetRatio,
-                      samplesPackets));
+                      samplesPackets,
+                      arePeersSparse));
     }
   }
 
@@ -201,7 +220,11 @@ final class IntervalCheck {
    */
   private static boolean isPossibleAtPacketInterval(Rack rack, Ratios ratios, double margin) {
     return (rack.samplesPackets || !rack.isSampled())
-        && (rack.model.intervalFactor > 1 || ratios.octets <= MAX_UNDERSTATED_OCTET_RATIO)
+        && (rack.model.intervalFactor > 1
+            || ratios.octets <= MAX_UNDERSTATED_OCTET_RATIO
+            || (rack.samplesPackets
+                && ratios.arePeersSparse
+                && ratios.flows <= MAX_SPARSE_RECORD_RATIO * ratios.interval))
         && rack.usual.utilization / ratios.interval <= margin * MAX_UTILIZATION;
   }
 

@@ -98,17 +98,6 @@ final class Deduplicator {
   }
 
   /**
-   * Returns the copies that another instance needs besides {@link #messages} for the same result.
-   */
-  List<FlowMessage> listDiscardedCopies() {
-    List<FlowMessage> copies = new ArrayList<>(conflictingCopies);
-    conflicts
-        .values()
-        .forEach(conflict -> copies.addAll(List.of(conflict.leastCopy(), conflict.otherCopy())));
-    return copies;
-  }
-
-  /**
    * Summarizes the frozen window, without the sFlow datagrams that {@code history} may have.
    *
    * @param historyId of the cluster whose lease tokens are valid

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionTable {
   private static final int FORMAT_VERSION = 5;
   private static final int VERSION_WITHOUT_POSITIONS = 4;
+  private static final int VERSION_WITHOUT_DEFECTS = 2;
   private static final int VERSION_WITHOUT_COLLECTOR_PORTS = 1;
   static final int MAX_SESSIONS = 1 << 19;
   private static final int MAX_INTERNED_VALUES = 1 << 14;
@@ -229,14 +230,44 @@ public final class SessionTable {
     if (version > VERSION_WITHOUT_COLLECTOR_PORTS) {
       collectorPorts.readEntries(reader);
     }
-    // Versions 3 and 4 end with statistics of records, which are not used.
+
     if (version > VERSION_WITHOUT_POSITIONS) {
       positions.readEntries(reader);
       validity.readEntries(reader);
+    } else if (!readEarlierDefects(reader, version)) {
+      restored.values().stream()
+          .flatMap(session -> session.templates().templates.stream())
+          .forEach(template -> validity.acceptDefects(template.hashCode()));
     }
     restored.forEach(this::put);
     validity.markAllRestored();
     restoredKeys.addAll(restored.keySet());
+  }
+
+  /**
+   * Reads the usual defects of versions 3 and 4, and returns whether they name every template that
+   * has one. Earlier versions have none, and version 4 also has those of single exporters.
+   */
+  private boolean readEarlierDefects(BinaryReader reader, int version) {
+    if (version <= VERSION_WITHOUT_DEFECTS) {
+      return false;
+    }
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      int templateHash = reader.readInt();
+      if (reader.readByte() != 0) {
+        validity.acceptDefects(templateHash);
+      }
+    }
+    boolean isComplete = true;
+    for (int remaining = version == VERSION_WITHOUT_POSITIONS ? reader.readVarInt() : 0;
+        remaining > 0;
+        remaining--) {
+      // A hash of the exporter and the template, its defects, and its longest run of others.
+      var _ = reader.readLong();
+      isComplete &= reader.readByte() == 0;
+      var _ = reader.readByte();
+    }
+    return isComplete;
   }
 
   private Template readTemplate(BinaryReader reader) {

@@ -2,12 +2,15 @@ package io.waveline.flow.decoding;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 
 /**
  * The latest sequence number and export time of each stream. They are saved with the templates, and
- * show whether an exporter has restarted since, which ends the validity of its saved definitions.
+ * show whether an exporter has restarted since, which ends the validity of its saved definitions. A
+ * stream whose numbers have gone back may have a counter for each template, so from then on each of
+ * its templates has a position too.
  */
 final class StreamPositions {
   private static final long SAVE_INTERVAL_US = 10_000_000;
@@ -17,6 +20,11 @@ final class StreamPositions {
 
   /** Export times have whole seconds. */
   private static final int BOOT_TIME_TOLERANCE_SECONDS = 2;
+
+  /** No template has this id. Its entry marks a stream whose templates have positions. */
+  private static final int MARKER_ID = 1;
+
+  private static final int MAX_POSITION_COUNT = 4 * SessionTable.MAX_SESSIONS;
 
   /** By stream: the export second in the high half, and the least next sequence number. */
   private final Long2LongOpenHashMap positions = new Long2LongOpenHashMap();
@@ -37,40 +45,66 @@ final class StreamPositions {
    * Returns whether the stream's first message in this process failed to continue its saved
    * position. A sequence number that has wrapped or never changes counts as a restart too.
    *
+   * @param templateId of the message's first data set, or 0
    * @param uptimeMs 0 if unknown
    */
-  boolean detectRestart(long streamKey, int sequence, long exportSecond, long uptimeMs) {
-    if (!restoredStreams.isEmpty() && restoredStreams.contains(streamKey)) {
-      long position = positions.get(streamKey);
-      long elapsedSeconds = exportSecond - (position >>> Integer.SIZE);
-      if (elapsedSeconds > 0 || elapsedSeconds < -REORDER_PERIOD_SECONDS) {
-        restoredStreams.remove(streamKey);
-        if (Integer.compareUnsigned(sequence, (int) position) < 0
-            || (uptimeMs > 0 && uptimeMs / 1000 + BOOT_TIME_TOLERANCE_SECONDS < elapsedSeconds)) {
-          restartedStreams.add(streamKey);
-        }
+  boolean detectRestart(
+      long streamKey, int templateId, int sequence, long exportSecond, long uptimeMs) {
+    if (!restoredStreams.isEmpty()) {
+      boolean hasSeveralCounters = positions.containsKey(computeCounterKey(streamKey, MARKER_ID));
+      // The highest number passes any position, so that only the uptime is checked.
+      if (contradictsPosition(streamKey, hasSeveralCounters ? -1 : sequence, exportSecond, uptimeMs)
+          || (templateId != 0
+              && contradictsPosition(
+                  computeCounterKey(streamKey, templateId), sequence, exportSecond, 0))) {
+        restartedStreams.add(streamKey);
       }
     }
     return !restartedStreams.isEmpty() && restartedStreams.contains(streamKey);
   }
 
-  void recordMessage(long streamKey, int minNextSequence, long exportSecond, long captureTimeUs) {
+  private boolean contradictsPosition(long key, int sequence, long exportSecond, long uptimeMs) {
+    if (!restoredStreams.contains(key)) {
+      return false;
+    }
+    long position = positions.get(key);
+    long elapsedSeconds = exportSecond - (position >>> Integer.SIZE);
+    if (elapsedSeconds <= 0 && elapsedSeconds >= -REORDER_PERIOD_SECONDS) {
+      return false;
+    }
+    restoredStreams.remove(key);
+    return Integer.compareUnsigned(sequence, (int) position) < 0
+        || (uptimeMs > 0 && uptimeMs / 1000 + BOOT_TIME_TOLERANCE_SECONDS < elapsedSeconds);
+  }
+
+  void recordMessage(
+      long streamKey, int templateId, int minNextSequence, long exportSecond, long captureTimeUs) {
     if (!restoredStreams.isEmpty() && restoredStreams.contains(streamKey)) {
       return;
     }
-    if (positions.size() == SessionTable.MAX_SESSIONS) {
+    if (positions.size() >= MAX_POSITION_COUNT) {
       positions.clear();
     }
-    int previous =
-        (int)
-            positions.put(
-                streamKey, exportSecond << Integer.SIZE | Integer.toUnsignedLong(minNextSequence));
+    long position = exportSecond << Integer.SIZE | Integer.toUnsignedLong(minNextSequence);
+    long previous = positions.put(streamKey, position);
+    long markerKey = computeCounterKey(streamKey, MARKER_ID);
+    if (Integer.compareUnsigned(minNextSequence, (int) previous) < 0) {
+      positions.put(markerKey, 0);
+    }
+    if (templateId != 0 && positions.containsKey(markerKey)) {
+      long counterKey = computeCounterKey(streamKey, templateId);
+      previous = positions.put(counterKey, position);
+    }
     // A restarted exporter soon passes a low number, so each doubling is saved at once.
-    if (Integer.numberOfLeadingZeros(minNextSequence) < Integer.numberOfLeadingZeros(previous)
+    if (Integer.numberOfLeadingZeros(minNextSequence) < Integer.numberOfLeadingZeros((int) previous)
         || Math.abs(captureTimeUs - revisionTimeUs) > SAVE_INTERVAL_US) {
       revision++;
       revisionTimeUs = captureTimeUs;
     }
+  }
+
+  private static long computeCounterKey(long streamKey, int templateId) {
+    return streamKey + HashCommon.murmurHash3((long) templateId);
   }
 
   void writeTo(BinaryWriter writer) {

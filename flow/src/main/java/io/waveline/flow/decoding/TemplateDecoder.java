@@ -97,9 +97,11 @@ final class TemplateDecoder {
     long payloadHash = FlowMessageWriter.hashPayload(data, datagram.offset, datagram.length);
     Netflow9Stream stream = isIpfix ? null : sourcePorts.findStream(datagram, domain, sequence);
     streamKey = isIpfix ? sessionKey : SourcePorts.computeKey(datagram, domain);
+    int templateId = findFirstTemplateId(data, body, datagram.offset + length);
     hasExporterRestarted =
         sessions.positions.detectRestart(
             streamKey,
+            templateId,
             sequence,
             exportTimeMs / 1000,
             isIpfix ? 0 : Integer.toUnsignedLong(headerUptimeMs));
@@ -122,6 +124,7 @@ final class TemplateDecoder {
       // Under every rule of numbering, a message with records advances the number.
       sessions.positions.recordMessage(
           streamKey,
+          templateId,
           sequence + Math.min(1, writer.getRecordCount()),
           exportTimeMs / 1000,
           datagram.captureTimeUs);
@@ -142,6 +145,18 @@ final class TemplateDecoder {
       increment = stream.setNumbering.getIncrement(setCount);
     }
     return writer.finish(payloadHash, increment, undecodedBytes);
+  }
+
+  /** Returns the id of the first data set, or 0. {@link #readSets} refuses invalid lengths. */
+  private static int findFirstTemplateId(byte[] data, int offset, int limit) {
+    for (int set = offset;
+        limit - set >= SET_HEADER_LENGTH && getInt(data, set) != 0;
+        set += Math.max(SET_HEADER_LENGTH, getUnsignedShort(data, set + 2))) {
+      if (getUnsignedShort(data, set) >= Template.MIN_ID) {
+        return getUnsignedShort(data, set);
+      }
+    }
+    return 0;
   }
 
   /** Returns the session of {@link #sessionKey}, or the one that it inherits. */

@@ -122,9 +122,14 @@ final class TemplateValidity {
 
   void readEntries(BinaryReader reader) {
     reader.readList(BinaryReader::readLong).forEach(key -> setState(key, State.STALE));
-    reader
-        .readList(BinaryReader::readInt)
-        .forEach(hash -> constantDefects.put((int) hash, Boolean.TRUE));
+    reader.readList(BinaryReader::readInt).forEach(this::acceptDefects);
+  }
+
+  /**
+   * Exempts a restored definition from inspection, until confirmed data without a defect arrives.
+   */
+  void acceptDefects(int templateHash) {
+    constantDefects.put(templateHash, Boolean.TRUE);
   }
 
   private boolean hasConstantDefect(int templateHash) {
