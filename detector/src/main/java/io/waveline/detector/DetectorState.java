@@ -13,6 +13,7 @@ import io.waveline.detector.candidate.SlowHosts;
 import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.lifecycle.Advisories;
 import io.waveline.detector.localization.HostAttachments;
+import io.waveline.detector.localization.MaintenanceTies;
 import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.scoring.PeerModel;
 import io.waveline.detector.scoring.ServicePorts;
@@ -61,6 +62,7 @@ record DetectorState(
   private static final Section ATTACHMENTS = new Section("host_attachments", 1);
   private static final Section IFINDEXES = new Section("stale_ifindexes", 1);
   private static final Section AUDITS = new Section("host_audits", 1);
+  private static final Section MAINTENANCE = new Section("maintenance_ties", 1);
   private static final Section REMOVED = new Section("removed_baselines", 1);
   private static final Section ROTATION = new Section("link_rotation", 1);
   private static final Section STOPPED = new Section("stopped_links", 3);
@@ -131,6 +133,10 @@ record DetectorState(
         checkpoint.readSection(SLOW_HOSTS, SlowHosts::readFrom).orElseGet(SlowHosts::new);
     state.watchlist.audits =
         checkpoint.readSection(AUDITS, HostAudits::readFrom).orElseGet(HostAudits::new);
+    state.watchlist.maintenanceTies =
+        checkpoint
+            .readSection(MAINTENANCE, MaintenanceTies::readFrom)
+            .orElseGet(MaintenanceTies::new);
     state.watchlist.advisories =
         checkpoint.readSection(ADVISORIES, Advisories::readFrom).orElseGet(Advisories::new);
     return previous.getContentHash().equals(topology.getContentHash())
@@ -160,6 +166,7 @@ record DetectorState(
     checkpoint.writeSection(ADVISORIES, watchlist.advisories::writeTo);
     checkpoint.writeSection(SLOW_HOSTS, watchlist.slowHosts::writeTo);
     checkpoint.writeSection(AUDITS, watchlist.audits::writeTo);
+    checkpoint.writeSection(MAINTENANCE, watchlist.maintenanceTies::writeTo);
     checkpoint.writeSection(IFINDEXES, watchlist.ports.staleIfindexes::writeTo);
     watchlist.switches.writeTo(checkpoint);
     checkpoint.writeSection(REMOVED, removed::writeTo);

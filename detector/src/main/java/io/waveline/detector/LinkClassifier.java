@@ -2,6 +2,7 @@ package io.waveline.detector;
 
 import io.waveline.common.Windows;
 import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.localization.MaintenanceTies;
 import io.waveline.detector.localization.Positions;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.Severity;
@@ -72,6 +73,7 @@ final class LinkClassifier {
   private final BitSet distrustedSwitches;
   private final Positions positions;
   private final IntPredicate showsLoss;
+  private final MaintenanceTies maintenanceTies;
   private final BitSet stoppedLinks;
   private final BitSet busyLinks;
   private final Int2DoubleMap missingCounts;
@@ -106,6 +108,7 @@ final class LinkClassifier {
     this.records = records;
     this.positions = positions;
     this.showsLoss = showsLoss;
+    maintenanceTies = state.watchlist().getMaintenanceTies();
     distrustedSwitches = state.exports().findDistrustedSwitches();
     state.watchlist().ports.findContradictedSwitches().keySet().forEach(distrustedSwitches::set);
     stoppedLinks = stopped.directedLinks();
@@ -224,6 +227,9 @@ final class LinkClassifier {
             getObservedCount(2 * link) + getObservedCount(2 * link + 1) > 0
                 ? null
                 : Cause.UNROUTED_LINKS;
+      }
+      if (maintenanceTies.isTied(link)) {
+        cause = Cause.MAINTENANCE;
       }
       if (cause != null) {
         linksByCause.computeIfAbsent(cause, _ -> new BitSet()).set(link);

@@ -9,6 +9,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
+import io.waveline.window.Maintenance;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,30 @@ class ForwardedErrorsTest {
     errorRateByDirectedLink.put(2 * topology.findLink(getUplinkId(0, 1)) + 1, 0.01);
     assertThat(runWindows(6))
         .containsExactlyInAnyOrder(UPLINK + " raised", getUplinkId(0, 1) + " raised");
+  }
+
+  @Test
+  void linkInMaintenanceStillExplainsTheErrorsThatASwitchForwards() {
+    runWindows(13);
+    startMaintenance(60_000);
+    damageFrames(0);
+    assertThat(runWindows(12)).isEmpty();
+    errorRateByDirectedLink.clear();
+    assertThat(runWindows(8)).isEmpty();
+  }
+
+  @Test
+  void errorsThatOutlastAMaintenanceRaiseAnAlarmOnlyForTheirLink() {
+    runWindows(13);
+    startMaintenance(60_000);
+    damageFrames(0);
+    assertThat(runWindows(20)).containsExactly(UPLINK + " raised");
+  }
+
+  private void startMaintenance(long durationMs) {
+    long startMs = fabric.getWindowStartMs();
+    fabric.maintenance.add(
+        new Maintenance("", UPLINK, null, null, "test", startMs, startMs + durationMs));
   }
 
   /** The uplink damages 3% of its frames, and the spine forwards them to {@code racks}. */

@@ -62,8 +62,8 @@ class PortCountersTest {
     PortSummary summary = new PortSummary();
     summary.addFrom(reader);
     monitor = PortMonitor.readFrom(reader, 2);
-    monitor.advanceWindow(summary, topology, _ -> isCandidate, _ -> true, timeMs);
-    return monitor.describeLink(LINK, topology);
+    monitor.advanceWindow(summary, topology, _ -> isCandidate, _ -> true, _ -> false, timeMs);
+    return monitor.describeLink(LINK, topology, 0);
   }
 
   @Test
@@ -119,8 +119,9 @@ class PortCountersTest {
     isCandidate = true;
     status = 0;
     pollPort();
-    monitor.advanceWindow(new PortSummary(), topology, _ -> true, _ -> true, timeMs + 70_000);
-    assertThat(monitor.describeLink(LINK, topology)).isEqualTo(LinkPorts.UNKNOWN);
+    monitor.advanceWindow(
+        new PortSummary(), topology, _ -> true, _ -> true, _ -> false, timeMs + 70_000);
+    assertThat(monitor.describeLink(LINK, topology, 0)).isEqualTo(LinkPorts.UNKNOWN);
   }
 
   @Test

@@ -70,4 +70,23 @@ public final class MaintainedLinks {
     }
     return Long.MIN_VALUE;
   }
+
+  /**
+   * Returns the time before which a flow on one of {@code directedLinks} is no evidence. While only
+   * some of them are in maintenance the flow stays evidence, which those links can explain. After
+   * its maintenance a link explains nothing, so the flows that may have met it are excluded.
+   */
+  public long findExclusionEndMs(int[] directedLinks) {
+    long exclusionEndMs = Long.MIN_VALUE;
+    int activeCount = 0;
+    for (int directedLink : directedLinks) {
+      long endMs = getEndMs(directedLink >> 1);
+      if (endMs == ACTIVE) {
+        activeCount++;
+      } else {
+        exclusionEndMs = Math.max(exclusionEndMs, endMs);
+      }
+    }
+    return activeCount > 0 && activeCount == directedLinks.length ? ACTIVE : exclusionEndMs;
+  }
 }

@@ -16,7 +16,9 @@ import io.waveline.detector.lifecycle.RemovedAlarms;
 import io.waveline.detector.lifecycle.WatchedLinks;
 import io.waveline.detector.localization.Cells;
 import io.waveline.detector.localization.Hypotheses;
+import io.waveline.detector.localization.MaintenanceTies;
 import io.waveline.detector.localization.PortProfile;
+import io.waveline.detector.localization.ReportedHops;
 import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.ports.LinkPorts;
@@ -92,6 +94,9 @@ public final class Watchlist implements WatchedLinks {
 
   /** Stored in its own section of the checkpoint. */
   public HostAudits audits = new HostAudits();
+
+  /** Stored in its own section of the checkpoint. */
+  public MaintenanceTies maintenanceTies = new MaintenanceTies();
 
   public PortProfile ports = new PortProfile();
 
@@ -176,6 +181,26 @@ public final class Watchlist implements WatchedLinks {
         computeHashLimits(links, thinnedLinks, observation),
         findExcludedLinks(links, observation),
         SampleRequests.createRequests(candidates.values(), observation));
+  }
+
+  /**
+   * Finds the links in maintenance that have gone out of service, and discards the evidence that
+   * they may have caused before.
+   */
+  public void advanceMaintenance(ReportedHops reportedHops, Observation observation) {
+    BitSet settledLinks =
+        maintenanceTies.advanceWindow(
+            listCandidates(),
+            reportedHops,
+            link -> isOutOfService(link, observation.getTopology()),
+            observation);
+    for (Candidate candidate : settledLinks.isEmpty() ? List.<Candidate>of() : listCandidates()) {
+      if (!candidate.hasAlarm()
+          && (settledLinks.get(candidate.getLink())
+              || candidate.getLocation().findTiedLinks().stream().anyMatch(settledLinks::get))) {
+        candidate.resetEvidence();
+      }
+    }
   }
 
   /** A link that is tied with a cause must be a candidate to be compared with it. */
@@ -343,6 +368,7 @@ public final class Watchlist implements WatchedLinks {
     switches = switches.changeTopology(change, keepsPaths);
     slowHosts.changeTopology(change);
     audits.changeTopology(change);
+    maintenanceTies.changeTopology(change);
     ports.renumberSwitches(device -> keepsPaths ? change.mapSwitch(device) : Topology.NONE);
     List<Candidate> oldCandidates = List.copyOf(candidates.values());
     candidates.clear();
@@ -417,6 +443,11 @@ public final class Watchlist implements WatchedLinks {
   }
 
   @Override
+  public MaintenanceTies getMaintenanceTies() {
+    return maintenanceTies;
+  }
+
+  @Override
   public RemovedAlarms getRemovedAlarms() {
     return removedAlarms;
   }
@@ -435,7 +466,7 @@ public final class Watchlist implements WatchedLinks {
   @Override
   public void closeAlarm(int link) {
     getCandidate(link).closeAlarm();
-    switches.ports.discardSamples(link);
+    switches.discardEvidence(link);
   }
 
   @Override
@@ -446,6 +477,11 @@ public final class Watchlist implements WatchedLinks {
   @Override
   public LinkPorts describePorts(int link, Topology topology) {
     return switches.describePorts(link, topology);
+  }
+
+  @Override
+  public boolean isOutOfService(int link, Topology topology) {
+    return switches.isOutOfService(link, topology);
   }
 
   @Override

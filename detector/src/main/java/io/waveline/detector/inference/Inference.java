@@ -40,6 +40,7 @@ public record Inference(
             summary.getLinkReports(),
             watchlist.ports.findContradictedSwitches().keySet(),
             observation.getTopology());
+    watchlist.advanceMaintenance(reportedHops, observation);
     List<WindowEvidence> evidences =
         Explainer.explainOutliers(
             List.copyOf(watchlist.listCandidates()),
@@ -47,6 +48,7 @@ public record Inference(
             summary,
             records,
             reportedHops,
+            watchlist.getMaintenanceTies(),
             observation);
 
     CandidateUpdater updater = new CandidateUpdater(watchlist, observation);

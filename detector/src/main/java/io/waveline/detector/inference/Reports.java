@@ -211,7 +211,8 @@ public final class Reports {
     if (candidate.hasAlarm()) {
       return Status.ALARM;
     }
-    if (observation.isExcluded(candidate.getLink())) {
+    if (observation.isExcluded(candidate.getLink())
+        || watchlist.getMaintenanceTies().isTied(candidate.getLink())) {
       return Status.WATCHED;
     }
     if (candidate.isCongested() && candidate.isCause()) {

@@ -52,7 +52,7 @@ final class SwitchAttribution {
     this.observation = observation;
     topology = observation.getTopology();
     candidate = assessment.candidate();
-    ports = switches.describePorts(candidate.getLink(), topology);
+    ports = switches.describePortsAfterMaintenance(candidate.getLink(), observation);
     flowConclusion = assessment.createConclusion();
   }
 
@@ -264,7 +264,8 @@ final class SwitchAttribution {
     if (flowConclusion.kind() != Kind.HOST_OR_LINK && (!isFault || hasSymptom(Symptom.BLACKHOLE))) {
       return Optional.empty();
     }
-    if (ports.isDown() && assessment.hasObjection(Category.PAUSED_HOST)) {
+    if (assessment.hasObjection(Category.PAUSED_HOST)
+        && switches.hasFlappingPort(candidate.getLink(), observation)) {
       return Optional.of(
           replaceCause(
               Kind.LINK_FAULT,

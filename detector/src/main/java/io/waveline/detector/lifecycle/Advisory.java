@@ -167,6 +167,15 @@ final class Advisory {
         : null;
   }
 
+  /**
+   * Takes in a window without slow flows in which a cable of the subject is out of service. The
+   * healthy flows of its siblings then show no repair.
+   */
+  @Nullable AdvisoryReason addDrainedWindow() {
+    unsupportedWindowCount++;
+    return ++idleWindowCount >= MAX_UNSUPPORTED_WINDOWS ? AdvisoryReason.DRAINED : null;
+  }
+
   /** Any excluded link of a set may be the faulty one, while a switch shows on its other links. */
   private boolean isUnobservable(@Nullable WindowEvidence evidence, Observation observation) {
     return (subject.cause() == AdvisoryCause.SWITCH && evidence != null

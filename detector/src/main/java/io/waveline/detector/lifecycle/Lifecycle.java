@@ -7,6 +7,7 @@ import io.waveline.detector.conclusion.Measurement;
 import io.waveline.detector.localization.CandidateView;
 import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.Location;
+import io.waveline.detector.localization.MaintenanceTies;
 import io.waveline.detector.localization.Positions;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.Observation;
@@ -80,13 +81,36 @@ public final class Lifecycle {
     }
     AlarmReason reason =
         alarm.advanceWindow(
-            evidence, watchlist.describePorts(evidence.link, topology), observation);
+            evidence,
+            watchlist.describePorts(evidence.link, topology),
+            hasLeftBundle(evidence.link, evidence),
+            observation);
     if (reason != null) {
       alarmChanges.add(
           AlarmChange.supersede(
               topology.getLinkId(evidence.link), reason, evidence.candidate.getLatestEvidence()));
       watchlist.closeAlarm(evidence.link);
     }
+  }
+
+  /**
+   * Taking down a member of a bundle, or one link of a host, changes no route.
+   *
+   * @param evidence of {@code link}, or of the link that leads its advisory
+   */
+  private boolean hasLeftBundle(int link, WindowEvidence evidence) {
+    if (!topology.isRedundantLink(link)
+        || evidence.candidate.countQuietWindows() == 0
+        || !observation.coverage().isCovered(link)
+        || observation.unknownRoutes().containsLink(link)) {
+      return false;
+    }
+    // In maintenance no slow flows count, so their absence does not tell a drain from a blackhole.
+    return observation.isExcluded(link)
+        ? watchlist.getMaintenanceTies().isUnused(link)
+        : (evidence.isIdleCable(link)
+            || watchlist.describePorts(link, topology).isDown()
+            || watchlist.isOutOfService(link, topology));
   }
 
   /**
@@ -100,6 +124,12 @@ public final class Lifecycle {
     Kind kind = conclusion.kind();
     otherCauseLinks.set(
         candidate.getLink(), kind == Kind.OTHER_CAUSE && canShowOtherCause(evidence));
+    MaintenanceTies maintenance = watchlist.getMaintenanceTies();
+    if (!candidate.hasAlarm()
+        && !observation.isExcluded(candidate.getLink())
+        && candidate.getScore() >= Hypotheses.computeSuspectScore(topology)) {
+      maintenance.markTiedLinks(evidence.findLocation(), observation);
+    }
     if (kind == Kind.OTHER_CAUSE
         || kind == Kind.UNDECIDED
         || candidate.hasAlarm()
@@ -133,6 +163,10 @@ public final class Lifecycle {
             && !topology.isMultihomedLink(candidate.getLink()))) {
       location = positions.addConfusedLinks(location, candidate.getLink());
     }
+    location = maintenance.narrowLocation(location);
+    if (maintenance.markTiedLinks(location, observation)) {
+      return Optional.empty();
+    }
     if (kind == Kind.LINK_FAULT
         && !location.isSingleLink()
         && location.isAtOneHost(topology)
@@ -141,12 +175,6 @@ public final class Lifecycle {
       conclusion =
           conclusion.withDescription(
               "several links of the host are slow alike, so the cause is probably the host");
-    }
-    if (kind != Kind.SWITCH
-        && location.links().stream()
-            .anyMatch(observation.context().getMaintainedLinks()::containsLink)) {
-      // The maintenance accounts for the slow flows.
-      return Optional.empty();
     }
     boolean canAlarm = kind == Kind.LINK_FAULT && location.isSingleLink() && isComplete;
     boolean isPublished =
@@ -276,6 +304,13 @@ public final class Lifecycle {
     if (evidence == null) {
       return advisory.advanceWindow(
           null, /* hasOtherCause= */ false, /* isHidden= */ false, observation);
+    }
+    if (advisory.isOpen
+        && !advisory.wasProposedWithin(0)
+        && advisory.subject.cause() != AdvisoryCause.SWITCH
+        && advisory.subject.cause() != AdvisoryCause.HOST_OR_LINK
+        && advisory.subject.listLinks(topology).anyMatch(link -> hasLeftBundle(link, evidence))) {
+      return advisory.addDrainedWindow();
     }
     CandidateView candidate = evidence.candidate;
     // A queue slows the flows of a slow and of a fast host alike, so it refutes no slowdown.

@@ -94,11 +94,15 @@ public final class OpenAlarm {
     return isConfirmed;
   }
 
-  /** Takes in one complete window and returns the reason to supersede the alarm, if any. */
+  /**
+   * Takes in one complete window and returns the reason to supersede the alarm, if any.
+   *
+   * @param hasLeftBundle whether the link's siblings have taken over all of its traffic
+   */
   @Nullable AlarmReason advanceWindow(
-      WindowEvidence evidence, LinkPorts ports, Observation observation) {
+      WindowEvidence evidence, LinkPorts ports, boolean hasLeftBundle, Observation observation) {
     portFaults = (portFaults & ~ports.refutedFaults()) | ports.faults();
-    if (hasLeftBundle(evidence, ports, observation)) {
+    if (hasLeftBundle) {
       return ++drainedWindowCount >= DRAIN_WINDOWS ? AlarmReason.DRAINED : null;
     }
     if (observation.unknownRoutes().containsLink(evidence.link)
@@ -134,17 +138,6 @@ public final class OpenAlarm {
         : null;
   }
 
-  /** Taking down a member of a bundle, or one link of a host, changes no route. */
-  private static boolean hasLeftBundle(
-      WindowEvidence evidence, LinkPorts ports, Observation observation) {
-    int link = evidence.link;
-    return observation.getTopology().isRedundantLink(link)
-        && (evidence.isIdleCable(link) || ports.isDown())
-        && evidence.candidate.countQuietWindows() > 0
-        && observation.coverage().isCovered(link)
-        && !observation.isUnobserved(link);
-  }
-
   /**
    * Healthy flows refute port errors or deficits only if slow flows raised the alarm, and never a
    * reduced speed.
@@ -164,7 +157,8 @@ public final class OpenAlarm {
       if (!observation.context().routing().isRouted(2 * evidence.link + direction)) {
         isWithdrawn = true;
       } else if (recovery.isImpaired(evidence, direction)
-          && Recovery.hasFlows(evidence, direction, observation)) {
+          && (observation.isExcluded(evidence.link)
+              || Recovery.hasFlows(evidence, direction, observation))) {
         return false;
       }
     }

@@ -1,5 +1,6 @@
 package io.waveline.detector.lifecycle;
 
+import io.waveline.detector.localization.MaintenanceTies;
 import io.waveline.detector.ports.LinkPorts;
 import io.waveline.fabric.Topology;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** The state between windows that the {@link Lifecycle} reads and changes. */
 public interface WatchedLinks {
   Advisories getAdvisories();
+
+  MaintenanceTies getMaintenanceTies();
 
   RemovedAlarms getRemovedAlarms();
 
@@ -25,6 +28,9 @@ public interface WatchedLinks {
   void recordRecovery(int link);
 
   LinkPorts describePorts(int link, Topology topology);
+
+  /** Returns whether port counters or sampled packets show that {@code link} carries nothing. */
+  boolean isOutOfService(int link, Topology topology);
 
   /** Returns whether a slow host or slow services have explained the flows of {@code link}. */
   boolean hasHostSlowdown(int link);

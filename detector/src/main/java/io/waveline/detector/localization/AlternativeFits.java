@@ -97,7 +97,7 @@ final class AlternativeFits {
       if (!evidence.candidate.hasAlarm() && comparisonCount < MAX_COMPARISON_COUNT) {
         compareAlternatives(evidence);
         comparisonCount += evidence.comparisons.size();
-        if (evidence.isSelected()) {
+        if (evidence.isSelected() && !evidence.isMaintained) {
           replaceByBetterAlternative(evidence);
         }
       }

@@ -8,7 +8,9 @@ import io.waveline.detector.rounds.CableStatistic;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.ReportKeys;
+import io.waveline.fabric.Topology;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The {@link CableStatistic}s of all members of one bundle, or of all links of one host, in one
@@ -28,6 +30,9 @@ final class CableCounts {
   /** By direction, in one window: whether the counts are those of {@link TunnelScores}. */
   final boolean[] hasOuterRecords = new boolean[2];
 
+  /** By direction, in one window: whether the sending switches have reported the counts. */
+  private final boolean[] isReportedBySender = new boolean[2];
+
   private final float[] counts;
 
   CableCounts(int[] links) {
@@ -41,6 +46,7 @@ final class CableCounts {
     for (int direction = 0; direction < 2; direction++) {
       int observer =
           countRecords(reports, direction, 1) > countRecords(reports, direction, 0) ? 1 : 0;
+      isReportedBySender[direction] = observer == 0;
       for (int member = 0; member < links.length; member++) {
         for (CableStatistic statistic : CableStatistic.values()) {
           counts[getIndex(member, direction, statistic)] =
@@ -99,6 +105,24 @@ final class CableCounts {
     double meanCount =
         (sumCounts(0, TESTED) + sumCounts(1, TESTED) - ownCount) / (links.length - 1);
     return meanCount >= MIN_ACTIVE_COUNT && ownCount < MAX_IDLE_SHARE * meanCount;
+  }
+
+  boolean hasOnlySiblingRecords(int member) {
+    return getCount(member, 0, TESTED) + getCount(member, 1, TESTED) == 0
+        && sumCounts(0, TESTED) + sumCounts(1, TESTED) > 0;
+  }
+
+  /** Returns whether one switch sends on all members, and reports which of them it selects. */
+  boolean hasSenderRecords(Topology topology) {
+    return IntStream.range(0, 2)
+        .filter(direction -> isReportedBySender[direction] && sumCounts(direction, TESTED) > 0)
+        .anyMatch(
+            direction ->
+                Arrays.stream(links)
+                        .map(link -> topology.getSourceDevice(2 * link + direction))
+                        .distinct()
+                        .count()
+                    == 1);
   }
 
   /** Adds {@code factor} times the counts of {@code other}, which has the same links. */

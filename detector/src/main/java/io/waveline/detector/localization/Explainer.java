@@ -31,6 +31,9 @@ public final class Explainer {
   /** Open alarms are fitted first, so that a link with the same flows cannot take them over. */
   private static final double ALARM_STRENGTH = 1e7;
 
+  /** Links in maintenance follow, so that other links get only what the work cannot explain. */
+  private static final double MAINTENANCE_STRENGTH = ALARM_STRENGTH / 2;
+
   private static final Comparator<WindowEvidence> STRONGEST_FIRST =
       Comparator.comparingDouble((WindowEvidence evidence) -> -getStrength(evidence))
           .thenComparingInt(evidence -> evidence.link);
@@ -50,12 +53,15 @@ public final class Explainer {
       EvidenceSummary summary,
       List<OutlierFlow> records,
       ReportedHops reportedHops,
+      MaintenanceTies maintenance,
       Observation observation) {
     List<WindowEvidence> evidences = new ArrayList<>();
     Int2ObjectOpenHashMap<WindowEvidence> evidenceByLink = new Int2ObjectOpenHashMap<>();
     TunnelReturns tunnels = new TunnelReturns(observation.getTopology());
     for (CandidateView candidate : candidates) {
       WindowEvidence evidence = new WindowEvidence(candidate, tunnels, observation);
+      evidence.isOutOfService = maintenance.isOutOfService(candidate.getLink());
+      evidence.isMaintained = observation.isExcluded(evidence.link) && !evidence.isOutOfService;
       for (int band = 0; band < BAND_COUNT; band++) {
         int hashLimit =
             Math.min(
@@ -99,6 +105,7 @@ public final class Explainer {
         .forEachElement(
             evidences.stream().filter(evidence -> !evidence.isSelected()).toList(),
             evidence -> testCandidate(evidence, observation));
+    maintenance.markExplainedLinks(evidences);
     if (!TunnelFabric.of(observation.getTopology()).isEmpty()) {
       observation
           .parallelism()
@@ -159,6 +166,10 @@ public final class Explainer {
   private static void refitCauses(List<WindowEvidence> causes) {
     if (causes.size() > 1) {
       for (WindowEvidence cause : causes) {
+        if (cause.isMaintained && !cause.candidate.hasAlarm()) {
+          // Its flows with a known path are excluded, so a refit would favor any other link.
+          continue;
+        }
         cause.removeRates();
         cause.conditionalEvidence = cause.fitRates();
         if (getStrength(cause) >= CAUSE_COST) {
@@ -171,12 +182,17 @@ public final class Explainer {
   }
 
   private static double getStrength(WindowEvidence evidence) {
+    if (evidence.isOutOfService) {
+      return 0;
+    }
     if (evidence.hasFaultySibling) { // Selected last, so that the sibling explains its flows first.
       return Math.min(CAUSE_COST, evidence.conditionalEvidence);
     }
-    return evidence.candidate.getPriority()
-        + evidence.conditionalEvidence
-        + (!evidence.candidate.hasAlarm() ? 0 : ALARM_STRENGTH);
+    double strength = evidence.candidate.getPriority() + evidence.conditionalEvidence;
+    if (evidence.candidate.hasAlarm()) {
+      return strength + ALARM_STRENGTH;
+    }
+    return strength + (evidence.isMaintained && strength >= CAUSE_COST ? MAINTENANCE_STRENGTH : 0);
   }
 
   /**

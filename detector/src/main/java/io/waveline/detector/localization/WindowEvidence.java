@@ -100,6 +100,12 @@ public final class WindowEvidence {
   /** See {@link CableComparison#isRuledOut}. */
   boolean hasFaultySibling;
 
+  /** See {@link MaintenanceTies#isOutOfService}. */
+  boolean isOutOfService;
+
+  /** Whether the link is in maintenance and may carry traffic. */
+  boolean isMaintained;
+
   /** The link's gain when it was compared, which later exchanges of causes can change. */
   double comparedGain;
 

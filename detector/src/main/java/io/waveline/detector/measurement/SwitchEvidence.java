@@ -1,6 +1,7 @@
 package io.waveline.detector.measurement;
 
 import io.waveline.common.BinaryReader;
+import io.waveline.common.Windows;
 import io.waveline.detector.baseline.CandidateFilter;
 import io.waveline.detector.conclusion.FaultSource;
 import io.waveline.detector.deficit.DeficitMonitor;
@@ -18,6 +19,7 @@ import io.waveline.detector.ports.PortTraffic;
 import io.waveline.detector.sampling.HeaderSummary;
 import io.waveline.detector.sampling.SampledLoss;
 import io.waveline.detector.sampling.SampledLossMonitor;
+import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.detector.volume.CableMonitor;
 import io.waveline.detector.volume.ControlLinks;
@@ -47,6 +49,9 @@ public final class SwitchEvidence {
   public static final double BUSY_UTILIZATION = 0.6;
 
   public static final double BUSY_RISE = 0.25;
+
+  /** The flows of a flapping link resume within this time of a sample with its port down. */
+  private static final long MAX_RESUMPTION_MS = 20_000;
 
   private static final Section DEFICITS = new Section("packet_deficits", 1);
   private static final Section PORTS = new Section("port_counters", 5);
@@ -131,16 +136,13 @@ public final class SwitchEvidence {
       Observation observation) {
     Topology topology = observation.getTopology();
     long endMs = observation.context().getEndMs();
-    IntPredicate isInMaintenance = observation.context().getMaintainedLinks()::containsLink;
-    summary.removeLinks(isInMaintenance);
-    ports
-        .listTrackedLinks()
-        .filter(isInMaintenance)
-        .boxed()
-        .toList()
-        .forEach(ports::discardSamples);
     ports.advanceWindow(
-        summary, topology, isCandidateLink, observation::hasUsualFlowsBothWays, endMs);
+        summary,
+        topology,
+        isCandidateLink,
+        observation::hasUsualFlowsBothWays,
+        observation::isExcluded,
+        endMs);
     this.contradictedSwitches = contradictedSwitches;
     BitSet opaqueSwitches = (BitSet) distrustedSwitches.clone();
     contradictedSwitches.forEach(opaqueSwitches::set);
@@ -161,9 +163,44 @@ public final class SwitchEvidence {
     cables.advanceWindow(
         headerSummary.getPortFlows(),
         isCandidateLink,
-        link -> isInactiveMember(link) || describePorts(link, topology).isDown(),
+        link -> isUnusedLink(link, topology),
         observation);
     advanceHeaders(headerSummary, opaqueSwitches, isCandidateLink, observation);
+  }
+
+  /** Returns whether a port of {@code link} is known to be down or out of its bundle. */
+  private boolean isUnusedLink(int link, Topology topology) {
+    return isInactiveMember(link) || describePorts(link, topology).isDown();
+  }
+
+  /** Returns whether port counters or sampled packets show that {@code link} carries nothing. */
+  public boolean isOutOfService(int link, Topology topology) {
+    return (isUnusedLink(link, topology) && ports.isOutOfService(link)) || cables.isVacated(link);
+  }
+
+  /**
+   * Returns whether {@code link} has over half of its usual flows just after a sample in which its
+   * port was down. A host that is powered off or rebooted takes far longer to send again.
+   */
+  public boolean hasFlappingPort(int link, Observation observation) {
+    double balance = 0;
+    for (int direction = 0; direction < 2; direction++) {
+      balance +=
+          2 * observation.counts().getExposure(link, direction, Severity.MILD)
+              - observation.baselines().getMeanExposure(2 * link + direction, Severity.MILD);
+    }
+    return balance > 0
+        && !describePorts(link, observation.getTopology()).equals(LinkPorts.UNKNOWN)
+        && ports
+            .listDownTimesMs(link)
+            .map(timeMs -> observation.context().startMs() - timeMs)
+            .anyMatch(ageMs -> ageMs >= Windows.LENGTH_MS && ageMs <= MAX_RESUMPTION_MS);
+  }
+
+  /** Forgets what raised the closed alarm of {@code link}, so that it raises no other. */
+  public void discardEvidence(int link) {
+    ports.discardSamples(link);
+    cables.discardDeficit(link);
   }
 
   private boolean isInactiveMember(int link) {
@@ -265,15 +302,25 @@ public final class SwitchEvidence {
 
   /** A switch whose interfaces contradict the inventory may report the counters of another link. */
   public LinkPorts describePorts(int link, Topology topology) {
+    return describePortsSince(link, topology, Long.MIN_VALUE);
+  }
+
+  /** The same, without the errors and speeds that were measured during a maintenance. */
+  public LinkPorts describePortsAfterMaintenance(int link, Observation observation) {
+    return describePortsSince(
+        link, observation.getTopology(), observation.getExcludedUntilMs(link));
+  }
+
+  private LinkPorts describePortsSince(int link, Topology topology, long sinceMs) {
     return contradictedSwitches.contains(topology.getSourceDevice(2 * link))
             || contradictedSwitches.contains(topology.getTargetDevice(2 * link))
         ? LinkPorts.UNKNOWN
-        : ports.describeLink(link, topology);
+        : ports.describeLink(link, topology, sinceMs);
   }
 
   /** A host that is off may keep its port up at a lower speed. */
   private boolean hasPortFault(int link, Observation observation) {
-    LinkPorts linkPorts = describePorts(link, observation.getTopology());
+    LinkPorts linkPorts = describePortsAfterMaintenance(link, observation);
     return linkPorts.lastingErrors().isPresent()
         || (linkPorts.reducedSpeed().isPresent() && observation.hasUsualFlowsBothWays(link));
   }

@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -71,12 +72,15 @@ public final class PortMonitor {
    *
    * @param isActiveLink tests whether a link has its usual flows; any number of idle ports may be
    *     at a standby speed
+   * @param isMaintainedLink tests whether a link is in maintenance. Nothing is learned from its
+   *     samples, but its errors still explain those of other links
    */
   public void advanceWindow(
       PortSummary summary,
       Topology topology,
       IntPredicate isCandidateLink,
       IntPredicate isActiveLink,
+      IntPredicate isMaintainedLink,
       long endMs) {
     nowMs = endMs;
     BitSet reportedPorts = new BitSet();
@@ -93,6 +97,7 @@ public final class PortMonitor {
       if (reading.isUp()
           && isBelowInventorySpeed(reading, topology)
           && !isPolled(port >> 1)
+          && !isMaintainedLink.test(port >> 1)
           && isActiveLink.test(port >> 1)) {
         statedSpeeds.putSpeed(reading);
       }
@@ -139,6 +144,7 @@ public final class PortMonitor {
     for (PortSummary.FullSpeedPort entry : summary.fullSpeedPorts) {
       int port = entry.port();
       if (!isCandidateLink.test(port >> 1)
+          && !isMaintainedLink.test(port >> 1)
           && CompactReading.isPolled(fullSpeedReadings[port])
               == CompactReading.isPolled(entry.reading())) {
         usualLoads.learnInterval(port, fullSpeedReadings[port], entry.reading());
@@ -179,10 +185,31 @@ public final class PortMonitor {
     usualLoads = new UsualLoads(portCount);
   }
 
-  /** Forgets the samples of {@code link}, so that those of a closed alarm raise no other. */
+  /**
+   * Forgets the samples of {@code link}, so that those of a closed alarm raise no other. A port
+   * that is down or out of its bundle stays known as such.
+   */
   public void discardSamples(int link) {
-    trackedPorts.remove(2 * link);
-    trackedPorts.remove(2 * link + 1);
+    for (int port = 2 * link; port <= 2 * link + 1; port++) {
+      trackedPorts.computeIfPresent(
+          port,
+          (_, tracked) ->
+              (tracked.latest().isUp() && !tracked.latest().isInactiveMember()) ? null : tracked);
+    }
+  }
+
+  /** Returns whether a port of {@code link} has carried nothing between its latest samples. */
+  public boolean isOutOfService(int link) {
+    return listEnds(link).anyMatch(TrackedPort::isOutOfService);
+  }
+
+  /** Returns the times of the recent samples in which a port of {@code link} was down. */
+  public LongStream listDownTimesMs(int link) {
+    return listEnds(link).flatMap(TrackedPort::listDownSamples).mapToLong(PortReading::timeMs);
+  }
+
+  private Stream<TrackedPort> listEnds(int link) {
+    return Stream.of(2 * link, 2 * link + 1).map(trackedPorts::get).filter(Objects::nonNull);
   }
 
   /**
@@ -253,9 +280,9 @@ public final class PortMonitor {
     return port < fullSpeedReadings.length ? fullSpeedReadings[port] : CompactReading.NONE;
   }
 
-  public LinkPorts describeLink(int link, Topology topology) {
-    List<TrackedPort> ends =
-        Stream.of(2 * link, 2 * link + 1).map(trackedPorts::get).filter(Objects::nonNull).toList();
+  /** Omits a reduced speed or lasting errors that were measured before {@code faultsSinceMs}. */
+  public LinkPorts describeLink(int link, Topology topology, long faultsSinceMs) {
+    List<TrackedPort> ends = listEnds(link).toList();
     if (ends.isEmpty()) {
       return LinkPorts.UNKNOWN;
     }
@@ -278,6 +305,7 @@ public final class PortMonitor {
         ends.stream().mapToLong(end -> end.latest().timeMs()).max().orElseThrow(),
         ends.stream().anyMatch(end -> !end.latest().isUp()),
         slowEnds.stream()
+            .filter(end -> end.latest().timeMs() >= faultsSinceMs)
             .min(Comparator.comparingLong(TrackedPort::speedSinceMs))
             .map(
                 end -> new LinkPorts.ReducedSpeed(end.latest().getSpeedGbps(), end.speedSinceMs())),
@@ -286,6 +314,7 @@ public final class PortMonitor {
         List.of(usualLoads.getUtilization(2 * link), usualLoads.getUtilization(2 * link + 1)),
         ends.stream()
             .flatMap(end -> findOwnErrors(end, topology).stream())
+            .filter(errors -> errors.fromMs() >= faultsSinceMs)
             .max(Comparator.comparingDouble(PortTraffic::computeErrorRate)),
         faults,
         refutedFaults);

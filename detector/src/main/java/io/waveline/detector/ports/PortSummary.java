@@ -5,7 +5,6 @@ import io.waveline.common.BinaryWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /** One window's counter samples of some switches. Merging is a union. */
 public final class PortSummary {
@@ -20,11 +19,6 @@ public final class PortSummary {
     readings.addAll(reader.readList(PortReading::readFrom));
     fullSpeedPorts.addAll(
         reader.readList(_ -> new FullSpeedPort(reader.readVarInt(), reader.readVarLong())));
-  }
-
-  public void removeLinks(IntPredicate isRemovedLink) {
-    readings.removeIf(reading -> isRemovedLink.test(reading.port() >> 1));
-    fullSpeedPorts.removeIf(entry -> isRemovedLink.test(entry.port >> 1));
   }
 
   void sortEntries() {

@@ -84,6 +84,18 @@ record TrackedPort(
     return PortTraffic.subtractReadings(previous, latest, isOutput);
   }
 
+  /** One sample does not show this, since it may fall into an outage of a flapping link. */
+  boolean isOutOfService() {
+    return previous.timeMs() < latest.timeMs()
+        && Stream.of(previous, latest)
+            .allMatch(sample -> !sample.isUp() || sample.isInactiveMember())
+        && (previous.hasSameCounts(latest) || (previous.isUp() && latest.isUp()));
+  }
+
+  Stream<PortReading> listDownSamples() {
+    return Stream.of(oldest, previous, latest).filter(sample -> !sample.isUp());
+  }
+
   boolean isSpeedRepeated() {
     return speedSinceMs < latest.timeMs();
   }

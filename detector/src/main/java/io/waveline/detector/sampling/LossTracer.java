@@ -7,6 +7,7 @@ import io.waveline.fabric.tracing.PathColumns;
 import io.waveline.fabric.tracing.TraceStatus;
 import io.waveline.fabric.tracing.TracedPath;
 import io.waveline.fabric.tracing.Tracer;
+import io.waveline.window.MaintainedLinks;
 import io.waveline.window.WindowContext;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,6 +23,9 @@ final class LossTracer {
    */
   private static final long MAX_SAMPLE_AGE_MS = 2000;
 
+  /** The path of a flow that maintenance excludes from the evidence. */
+  private static final LinkBundle EXCLUDED = new LinkBundle(new int[0], new float[0]);
+
   private final WindowContext context;
   private final Tracer tracer;
   private final FlowBatch batch = new FlowBatch();
@@ -33,7 +37,8 @@ final class LossTracer {
   }
 
   /**
-   * Returns the possible links of each flow; none if its path is unknown or changed in its window.
+   * Returns the possible links of each flow; none if its path is unknown, changed in its window, or
+   * {@link #isExcluded}.
    */
   List<LinkBundle> traceFlows(List<LossyFlow> flows, long windowStartMs) {
     long uncertaintyMs = context.settings().computeRouteUncertaintyMs();
@@ -54,15 +59,29 @@ final class LossTracer {
         selected.trace(batch);
         for (int row = 0; row < batch.size(); row++) {
           LossyFlow flow = flows.get(indexes[start + row]);
+          TracedPath path =
+              flow.reportedLinks().length > 0
+                  ? tracer.traceFlow(flow.key(), fromMs, toMs, flow.reportedLinks())
+                  : readPath(row, selected);
           paths[indexes[start + row]] =
-              flattenPath(
-                  flow.reportedLinks().length > 0
-                      ? tracer.traceFlow(flow.key(), fromMs, toMs, flow.reportedLinks())
-                      : readPath(row, selected));
+              crossesMaintenance(path, fromMs) ? EXCLUDED : flattenPath(path);
         }
       }
     }
     return List.of(paths);
+  }
+
+  /** Returns whether a result of {@link #traceFlows} is that of a flow that met a maintenance. */
+  @SuppressWarnings("ReferenceEquality")
+  static boolean isExcluded(LinkBundle path) {
+    return path == EXCLUDED;
+  }
+
+  private boolean crossesMaintenance(TracedPath path, long fromMs) {
+    MaintainedLinks maintained = context.getMaintainedLinks();
+    return !maintained.isEmpty()
+        && path.hops().stream()
+            .anyMatch(hop -> fromMs < maintained.findExclusionEndMs(hop.directedLinks()));
   }
 
   /** Without its source port, a flow may take any path. */

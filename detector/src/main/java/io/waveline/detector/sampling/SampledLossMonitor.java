@@ -186,7 +186,7 @@ public final class SampledLossMonitor {
         (link, fault) ->
             new NamedFault(
                 fault.sackShare,
-                lossyLinks.contains(link)
+                (lossyLinks.contains(link) || observation.hidesRecovery(link >> 1))
                     ? 0
                     : fault.missingFlowCount
                         + fault.sackShare * (float) exposure.countPresentFlows(link)));
@@ -200,13 +200,15 @@ public final class SampledLossMonitor {
       AckExposure exposure,
       IntPredicate mayBeFull) {
     List<LossyFlow> flows = List.copyOf(summary.flows.values());
-    float lossyFlowCount =
-        summary.getScale()
-            * (float) flows.stream().mapToLong(LossyFlow::sackShare).sum()
-            / LossyFlow.FULL_SHARE;
+    List<LinkBundle> paths = tracer.traceFlows(flows, startMs);
+    long sackShareSum =
+        IntStream.range(0, flows.size())
+            .filter(index -> !LossTracer.isExcluded(paths.get(index)))
+            .mapToLong(index -> flows.get(index).sackShare())
+            .sum();
+    float lossyFlowCount = summary.getScale() * (float) sackShareSum / LossyFlow.FULL_SHARE;
     Int2DoubleMap causeShares = new Int2DoubleOpenHashMap();
     causes.forEach((link, share) -> causeShares.put((int) link, (double) share));
-    List<LinkBundle> paths = tracer.traceFlows(flows, startMs);
     float[] scales =
         selector.selectFlows(
             flows,
@@ -218,7 +220,7 @@ public final class SampledLossMonitor {
     FloatArrayList retainedScales = new FloatArrayList();
     BitSet busyLinks = new BitSet();
     for (int index = 0; index < scales.length; index++) {
-      if (scales[index] > 0) {
+      if (scales[index] > 0 && !LossTracer.isExcluded(paths.get(index))) {
         retained.add(flows.get(index));
         IntStream.of(paths.get(index).directedLinks()).filter(mayBeFull).forEach(busyLinks::set);
         retainedScales.add(scales[index] * summary.getScale());

@@ -6,6 +6,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.tracing.PathColumns;
 import io.waveline.window.MaintainedLinks;
 import io.waveline.window.WindowContext;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
 
@@ -20,6 +21,9 @@ final class ExcludedFlows {
   private final RecordTraits traits;
   private final RecordScorer scorer;
   private final TracedRecords traced;
+
+  /** By hop with several possible links. */
+  private final Int2LongOpenHashMap exclusionEndsMs = new Int2LongOpenHashMap();
 
   private final BitSet rows = new BitSet();
   private long excludedCount;
@@ -112,12 +116,16 @@ final class ExcludedFlows {
     statistics.add(Statistic.EXCLUDED_UNTRACED.getKey(), untracedCount);
   }
 
-  /**
-   * The link index of a bundle is above that of every link, so a bundle is never in maintenance.
-   */
   private boolean isMaintained(int hop, int row) {
-    long endMs = maintained.getEndMs(hop >> 1);
-    return endMs != Long.MIN_VALUE && traced.computeEarliestMs(row) < endMs;
+    long endMs =
+        hop < topology.getDirectedLinkCount()
+            ? maintained.getEndMs(hop >> 1)
+            : exclusionEndsMs.computeIfAbsent(hop, this::findExclusionEndMs);
+    return endMs != Long.MIN_VALUE && traced.computeEarliestOutageMs(row) < endMs;
+  }
+
+  private long findExclusionEndMs(int bundleHop) {
+    return maintained.findExclusionEndMs(traced.tracer.getBundle(bundleHop).directedLinks());
   }
 
   /** A traced flow stands for others on such paths, which stay scored. */

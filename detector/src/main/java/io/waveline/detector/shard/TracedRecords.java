@@ -287,7 +287,7 @@ final class TracedRecords {
   }
 
   /** Returns the earliest time at which the state of its path can have affected a record. */
-  long computeEarliestMs(int row) {
+  private long computeEarliestMs(int row) {
     long startUs = columns.startUs[row];
     // Every packet of a stalled record was lost on the path that it took during the record.
     long backoffMs =
@@ -295,6 +295,14 @@ final class TracedRecords {
             * (testLess(BACKOFF_PACKET_GAP_US * columns.packets[row], columns.endUs[row] - startUs)
                 & ~traits.testTrait(row, RecordTraits.STALLED));
     return startUs / 1000 - uncertaintyMs - backoffMs;
+  }
+
+  /**
+   * The same for an outage of an unchanged path. Any record may be a later slice of a flow that is
+   * still backing off, and to test only the slow ones would make the path seem healthy.
+   */
+  long computeEarliestOutageMs(int row) {
+    return columns.startUs[row] / 1000 - uncertaintyMs - BACKOFF_MS;
   }
 
   /** Returns the directed link by which the record entered its exporter, or NONE. */

@@ -76,6 +76,16 @@ final class CableHistory {
     }
   }
 
+  /** From then on only attempts can show a fault, since the link may have been shut down. */
+  void clearWindows() {
+    windows.clear();
+    isMoved = true;
+  }
+
+  long getDurationMs() {
+    return 1000L * SECOND_COUNT * windows.size();
+  }
+
   boolean isNew() {
     return windows.size() <= RECENT_WINDOW_COUNT;
   }

@@ -104,11 +104,10 @@ public final class CableMonitor implements FaultSource {
       histories.values().removeIf(history -> history.isMoved && !history.isNamed);
     }
     for (int link : comparison.selectLinks(observation.parallelism()).toArray()) {
-      if (histories.size() < MAX_HISTORY_COUNT) {
+      if (histories.size() < MAX_HISTORY_COUNT / (observation.isExcluded(link) ? 2 : 1)) {
         histories.computeIfAbsent(link, _ -> new CableHistory(comparison.sumUsualCounts(link)));
       }
     }
-    histories.keySet().removeIf(observation::isExcluded);
     histories.forEach(
         (link, history) -> {
           history.addWindow(comparison.createWindow(link, history.usualCounts));
@@ -117,6 +116,7 @@ public final class CableMonitor implements FaultSource {
               .ifPresent(deficit -> deficits.put(link, deficit));
         });
     comparison.learnCounts();
+    discardEndedMaintenance(observation);
     removeHealthyLinks();
     double minEvidence = Hypotheses.computeThreshold(topology) - CableScreen.SELECTION_EVIDENCE;
     markMovedLinks(minEvidence, isUnusedLink, observation.context());
@@ -130,16 +130,47 @@ public final class CableMonitor implements FaultSource {
           if (deficit.evidence() >= minEvidence && !observation.isUnobserved(link)) {
             locateDeficit(link, deficit, topology)
                 .ifPresent(
-                    links ->
-                        conclusions.put(
-                            link, createConclusion(deficit, links, observation.context())));
-            getHistory(link).isNamed |= conclusions.containsKey(link);
+                    links -> {
+                      conclusions.put(
+                          link, createConclusion(deficit, links, observation.context()));
+                      getHistory(link).isNamed |= links.stream().noneMatch(observation::isExcluded);
+                    });
           }
         });
   }
 
   private CableHistory getHistory(int link) {
     return Objects.requireNonNull(histories.get(link));
+  }
+
+  /**
+   * A link in maintenance keeps its history, which explains the deficits of the links in series.
+   * Both are discarded when the maintenance ends.
+   */
+  private void discardEndedMaintenance(Observation observation) {
+    long endMs = observation.context().getEndMs();
+    for (int link : List.copyOf(histories.keySet())) {
+      CableHistory history = histories.get(link);
+      if (history == null
+          || observation.isExcluded(link)
+          || endMs - history.getDurationMs() >= observation.getExcludedUntilMs(link)) {
+        continue;
+      }
+      histories.remove(link);
+      FlowDeficit deficit = deficits.remove(link);
+      if (deficit == null) {
+        continue;
+      }
+      for (int other : List.copyOf(deficits.keySet())) {
+        FlowDeficit otherDeficit = Objects.requireNonNull(deficits.get(other));
+        if (!getHistory(other).isNamed
+            && !observation.isExcluded(other)
+            && (otherDeficit.coincidesWith(deficit) || otherDeficit.isWithinOutagesOf(deficit))) {
+          histories.remove(other);
+          deficits.remove(other);
+        }
+      }
+    }
   }
 
   /** A named or unused link stays until it has flows, because it may return with a fault. */
@@ -242,10 +273,14 @@ public final class CableMonitor implements FaultSource {
             .toArray();
     for (int neighbor : neighbors) {
       FlowDeficit other = deficits.get(neighbor);
-      if (other == null || !other.coincidesWith(deficit)) {
+      if (other == null) {
         continue;
       }
       double difference = deficit.share().estimateFactor() - other.share().estimateFactor();
+      if (!other.coincidesWith(deficit)
+          && !(difference > MIN_FACTOR_DIFFERENCE && deficit.isWithinOutagesOf(other))) {
+        continue;
+      }
       // The choice among a bundle's or a host's cables is independent of the links in series.
       boolean isIndependent = topology.isHostLink(link) && !topology.isHostLink(neighbor);
       if (difference > MIN_FACTOR_DIFFERENCE
@@ -314,6 +349,21 @@ public final class CableMonitor implements FaultSource {
   @Override
   public Optional<Conclusion> findConclusion(int link) {
     return Optional.ofNullable(conclusions.get(link));
+  }
+
+  /** Returns whether {@code link} is silent, and its flows have moved to other links. */
+  public boolean isVacated(int link) {
+    FlowDeficit deficit = deficits.get(link);
+    return deficit != null
+        && deficit.kind() == FlowDeficit.Kind.SILENCE
+        && !deficit.isProven()
+        && getHistory(link).isMoved;
+  }
+
+  /** Forgets the windows of {@code link} so far, but not its usual counts. */
+  public void discardDeficit(int link) {
+    Optional.ofNullable(histories.get(link)).ifPresent(CableHistory::clearWindows);
+    conclusions.remove(link);
   }
 
   /** Returns whether {@code link} was named, and has its flows again. */

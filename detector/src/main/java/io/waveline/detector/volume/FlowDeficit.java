@@ -33,4 +33,21 @@ record FlowDeficit(
     union.or(other.seconds.get(0, length));
     return 2 * common.cardinality() >= union.cardinality();
   }
+
+  /**
+   * Returns whether these outages are mostly among those of {@code other}: their common share is
+   * nearer to all than to chance. A link in series keeps a part of its flows, so it shows only some
+   * of the outages.
+   */
+  boolean isWithinOutagesOf(FlowDeficit other) {
+    if (kind != Kind.FLAPPING || other.kind != Kind.FLAPPING) {
+      return false;
+    }
+    int length = other.seconds.length();
+    BitSet own = seconds.get(0, length);
+    int ownCount = own.cardinality();
+    own.and(other.seconds);
+    double chanceShare = (double) other.seconds.cardinality() / length;
+    return ownCount > 0 && 2 * own.cardinality() >= (1 + chanceShare) * ownCount;
+  }
 }

@@ -34,7 +34,7 @@ public enum GapCause {
       "the latest window is incomplete",
       "Look for silent exporters and lost datagrams with 'waveline doctor'. If a region or switch stays down, put it into maintenance."),
   MAINTENANCE(
-      "links are in maintenance, or have only flows that cross such links",
+      "links are in maintenance, or their flows cannot be told from those of such links",
       "Once the work is done, end it with 'waveline maintenance end'."),
   UNKNOWN_ROUTES(
       "the routes of these links' switches are unknown",

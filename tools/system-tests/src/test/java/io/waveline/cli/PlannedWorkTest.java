@@ -1,0 +1,110 @@
+package io.waveline.cli;
+
+import static io.waveline.cli.SimulatedFabric.BUNDLES;
+import static io.waveline.cli.SimulatedFabric.DUAL_HOMED_HOSTS;
+import static io.waveline.cli.SimulatedFabric.FLOW_SAMPLING;
+import static io.waveline.cli.SimulatedFabric.PACKET_SAMPLING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Maintenance, shutdowns and power-offs must get no healthy link named. */
+class PlannedWorkTest {
+  @TempDir private Path directory;
+
+  @Test
+  void deadRackSwitchInMaintenanceDoesNotBlameItsPartner() throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, DUAL_HOMED_HOSTS, FLOW_SAMPLING);
+    fabric.addMaintenance("device", "tor5", 80, 170);
+    fabric.addEvent("L44", 85, 165, "switch_failure, loss_rate: 1");
+
+    assertThat(fabric.analyzeRun(200, 3)).isEmpty();
+  }
+
+  @Test
+  void deadSwitchInMaintenanceDoesNotBlameTheOtherEndsOfItsBundles() throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, BUNDLES, FLOW_SAMPLING);
+    fabric.addMaintenance("device", "agg0", 80, 170);
+    fabric.addEvent("L100", 85, 169, "switch_failure, loss_rate: 1");
+
+    assertThat(fabric.analyzeRun(200, 1)).isEmpty();
+  }
+
+  /** With two pods, all flows of a spine link also cross the spine's other link. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "loss, loss_rate: 0.04, direction: both",
+        "flapping, period_s: 9, duty_cycle: 0.4"
+      })
+  void sampledImpairmentInMaintenanceDoesNotBlameTheLinkInSeries(String impairment)
+      throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, "planes: 4", PACKET_SAMPLING);
+    fabric.podCount = 2;
+    fabric.addMaintenance("link", "L96", 70, 170);
+    fabric.addEvent("L96", 75, 169, impairment);
+
+    assertThat(fabric.analyzeRun(210, 1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {BUNDLES, "planes: 4"})
+  void flowsThatBackOffBeyondTheEndOfTheMaintenanceRaiseNothing(String fabricKeys)
+      throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, fabricKeys, FLOW_SAMPLING);
+    for (String link : List.of("L100", "L114")) {
+      fabric.addMaintenance("link", link, 80, 130);
+      fabric.addEvent(link, 85, 129, "loss, loss_rate: 1, direction: both");
+    }
+
+    assertThat(fabric.analyzeRun(170, 3)).isEmpty();
+  }
+
+  @Test
+  void flappingMemberInMaintenanceIsNotTakenForAShutDownOne() throws IOException {
+    SimulatedFabric fabric =
+        new SimulatedFabric(
+            directory,
+            "planes: 2, cabling: {core_bundle: 2, reports_members: false}",
+            FLOW_SAMPLING + ", port_counters: true");
+    fabric.addMaintenance("link", "L126", 80, 200);
+    fabric.addEvent("L126", 85, 195, "flapping, period_s: 10, duty_cycle: 0.7");
+
+    assertThat(fabric.analyzeRun(200, 1)).isEmpty();
+  }
+
+  @Test
+  void blackholedMemberGetsNoNewAlarmAfterItsShutdown() throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, BUNDLES, PACKET_SAMPLING);
+    fabric.utilization = 0.06;
+    for (String link : List.of("L100", "L110", "L114")) {
+      fabric.addEvent(link, 70, 240, "blackhole, direction: both");
+      fabric.addEvent(link, 150, 240, "drain");
+    }
+
+    assertThat(fabric.analyzeRun(240, 3))
+        .filteredOn(change -> change.startsWith("alarm"))
+        .anyMatch(change -> change.endsWith("drained"))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void powerOffOfAPausingHostRaisesNoAlarm() throws IOException {
+    SimulatedFabric fabric =
+        new SimulatedFabric(directory, "planes: 4", FLOW_SAMPLING + ", port_counters: true");
+    for (String link : List.of("L9", "L20", "L45", "L73")) {
+      fabric.addEvent(link, 70, 150, "repeated_pauses, pause_s: 3, gap_s: 6");
+      fabric.addEvent(link, 151, 300, "host_power_off, detection_s: 60, residual_share: 0.1");
+    }
+
+    assertThat(fabric.analyzeRun(200, 1))
+        .anyMatch(change -> change.startsWith("host_or_link"))
+        .noneMatch(change -> change.startsWith("alarm"));
+  }
+}
