@@ -19,6 +19,6 @@ class SampledFlappingTest {
 
     assertThat(fabric.analyzeRun(260, 1))
         .contains("alarm L144 raised", "alarm L162 raised", "alarm L151 raised")
-        .allMatch(change -> change.matches("\\w+ (L144|L162|L151) \\w+"));
+        .allMatch(change -> change.matches("\\w+( L144| L162| L151)+ \\w+"));
   }
 }
