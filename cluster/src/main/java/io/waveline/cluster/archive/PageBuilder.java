@@ -148,10 +148,7 @@ final class PageBuilder {
         snapshot.hash(),
         blob ->
             runJob(
-                () ->
-                    slice.appendRoutes(
-                        RoutingHistory.decode(Compression.decompress(blob)),
-                        untilMs + routeMarginMs),
+                () -> slice.appendRoutes(Compression.decompress(blob), untilMs + routeMarginMs),
                 _ -> {
                   if (untilMs < endMs) {
                     addRoutes(slice, untilMs, latest, onHash);

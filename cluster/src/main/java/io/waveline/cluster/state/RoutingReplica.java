@@ -69,7 +69,17 @@ public final class RoutingReplica {
     snapshots =
         new BlobCache<>(
             loop, blobs, 0, blob -> RoutingHistory.decode(Compression.decompress(blob)));
-    queries = new RoutingQueries(loop, state, topologies, snapshots, this::copyHistory);
+    queries =
+        new RoutingQueries(
+            loop,
+            state,
+            topologies,
+            new BlobCache<>(
+                loop,
+                blobs,
+                0,
+                blob -> RoutingHistory.decodeForViews(Compression.decompress(blob))),
+            this::copyHistory);
     capacity = new RouteCapacity(loop, Runtime.getRuntime().maxMemory() / 3 * 2);
     feedRegions = new FeedRegions(state, topologies);
     state.addListener(this::startNextJob);

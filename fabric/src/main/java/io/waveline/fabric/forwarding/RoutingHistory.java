@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -61,54 +60,70 @@ public final class RoutingHistory {
     return history;
   }
 
+  /** A decoded history, and the routes that it still lacks, if any. */
+  record Parts(RoutingHistory history, @Nullable EncodedRoutes routes) {
+    private RoutingHistory decodeRoutes() {
+      if (routes != null) {
+        history.setRoutes(routes.readAllRoutes());
+      }
+      history.maxHeapBytes = history.estimateHeapBytes();
+      return history;
+    }
+  }
+
   public static RoutingHistory decode(byte[] encoded) {
+    return decodeParts(encoded, /* keepsFeed= */ true).decodeRoutes();
+  }
+
+  /** Like {@link #decode} in half of the heap, for a history that gets no updates. */
+  public static RoutingHistory decodeForViews(byte[] encoded) {
+    return decodeParts(encoded, /* keepsFeed= */ false).decodeRoutes();
+  }
+
+  static Parts decodeParts(byte[] encoded, boolean keepsFeed) {
     BinaryReader reader = new BinaryReader(encoded);
     int version = reader.readVersion("routing history", 1, VERSION);
     RoutingHistory history = new RoutingHistory();
     history.stated.advanceWatermark(reader.readLong());
     history.retainedFromMs = reader.readLong();
-    Map<String, DeviceRoutes> routes = readRoutes(reader);
+    EncodedRoutes encodedRoutes = new EncodedRoutes(reader);
     if (version < VERSION) {
+      Map<String, DeviceRoutes> routes = encodedRoutes.readAllRoutes();
       ReleasedHistoryFormats.readStatedRoutes(
           reader, version, history.retainedFromMs, routes, history.stated, history.releasedLog);
-    } else {
-      history.stated.restoreFrom(reader);
-      history.outages.restoreFrom(reader);
-      history.assignments.restoreFrom(reader);
-      for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-        history.getSlot(reader.readString()).replaceSpans(_ -> TimeSpans.readFrom(reader));
-      }
-      if (reader.getRemaining() > 0) {
-        history.recentRequests.restoreFrom(reader);
-      }
-      history.assignments.requiresTables = reader.getRemaining() > 0 && reader.readBoolean();
+      history.setRoutes(routes);
+      return new Parts(history, null);
     }
-    routes.forEach((name, rows) -> history.getSlot(name).routes = new DeviceHistory(rows));
-    history.maxHeapBytes = history.estimateHeapBytes();
-    return history;
+    history.stated.restoreFrom(reader, keepsFeed);
+    history.outages.restoreFrom(reader);
+    history.assignments.restoreFrom(reader);
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      history.getSlot(reader.readString()).replaceSpans(_ -> TimeSpans.readFrom(reader));
+    }
+    if (reader.getRemaining() > 0) {
+      history.recentRequests.restoreFrom(reader);
+    }
+    history.assignments.requiresTables = reader.getRemaining() > 0 && reader.readBoolean();
+    return new Parts(history, encodedRoutes);
   }
 
-  private static Map<String, DeviceRoutes> readRoutes(BinaryReader reader) {
-    RouteColumns columns = RouteColumns.readFrom(reader);
-    Map<String, DeviceRoutes> routes = new TreeMap<>();
-    for (int row = 0; row < columns.size(); ) {
-      String name = columns.deviceNames.get(row);
-      DeviceChanges changes = new DeviceChanges();
-      for (; row < columns.size() && columns.deviceNames.get(row).equals(name); row++) {
-        changes.addRoute(
-            columns.prefixes.get(row), columns.timesMs.get(row), columns.nextHops.get(row));
-      }
-      routes.put(name, routes.getOrDefault(name, DeviceRoutes.EMPTY).merge(changes.sortRoutes()));
-    }
-    return routes;
+  private void setRoutes(Map<String, DeviceRoutes> routes) {
+    routes.forEach((name, rows) -> getSlot(name).routes = new DeviceHistory(rows));
   }
 
   /** Returns an uncompressed snapshot. */
   public byte[] encode() {
+    slots.sort(Comparator.comparing(slot -> slot.deviceName));
+    EncodedRoutes routes = new EncodedRoutes();
+    slots.forEach(slot -> routes.addRoutes(slot.deviceName, slot.routes.joinAllSegments()));
+    return encodeWithRoutes(routes);
+  }
+
+  /** Requires that the slots are in the order of their names. */
+  byte[] encodeWithRoutes(EncodedRoutes routes) {
     BinaryWriter writer =
         new BinaryWriter().writeByte(VERSION).writeLong(getWatermarkMs()).writeLong(retainedFromMs);
-    slots.sort(Comparator.comparing(slot -> slot.deviceName));
-    writeRoutes(writer);
+    routes.writeTo(writer);
     stated.writeTo(writer);
     outages.writeTo(writer);
     assignments.writeTo(writer);
@@ -123,18 +138,6 @@ public final class RoutingHistory {
     recentRequests.writeTo(writer);
     writer.writeBoolean(assignments.requiresTables);
     return writer.toByteArray();
-  }
-
-  private void writeRoutes(BinaryWriter writer) {
-    RouteColumns columns = new RouteColumns();
-    for (RouteSlot slot : slots) {
-      DeviceRoutes routes = slot.routes.joinAllSegments();
-      for (int row = 0; row < routes.size(); row++) {
-        columns.add(
-            routes.timesMs[row], slot.deviceName, routes.prefixes[row], routes.nextHops[row]);
-      }
-    }
-    columns.writeTo(writer);
   }
 
   public void apply(RouteBatch batch) {

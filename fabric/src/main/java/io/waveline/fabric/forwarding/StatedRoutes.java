@@ -92,8 +92,8 @@ final class StatedRoutes {
 
   /** Writes everything but the watermark. */
   void writeTo(BinaryWriter writer) {
-    RouteColumns entries = new RouteColumns();
-    RouteColumns ties = new RouteColumns();
+    RouteColumns entries = RouteColumns.createSequential();
+    RouteColumns ties = RouteColumns.createSequential();
     List<String> deviceNames = listDeviceNames();
     for (String name : deviceNames) {
       getTable(name)
@@ -112,9 +112,10 @@ final class StatedRoutes {
     writer.writeLong(nextWithdrawalCheckMs);
   }
 
-  void restoreFrom(BinaryReader reader) {
-    RouteColumns entries = RouteColumns.readFrom(reader);
-    for (int row = 0; row < entries.size(); row++) {
+  /** Without {@code keepsEntries}, the result must get no updates. */
+  void restoreFrom(BinaryReader reader, boolean keepsEntries) {
+    RouteColumns entries = RouteColumns.readSequential(reader);
+    for (int row = 0; keepsEntries && row < entries.size(); row++) {
       getTable(entries.deviceNames.get(row))
           .putEntry(
               entries.prefixes.get(row),
@@ -129,7 +130,7 @@ final class StatedRoutes {
   }
 
   void readTies(BinaryReader reader) {
-    RouteColumns ties = RouteColumns.readFrom(reader);
+    RouteColumns ties = RouteColumns.readSequential(reader);
     for (int row = 0; row < ties.size(); row++) {
       StatedTable table = getTable(ties.deviceNames.get(row));
       StatedTable.Entry entry = table.getEntry(ties.prefixes.get(row));

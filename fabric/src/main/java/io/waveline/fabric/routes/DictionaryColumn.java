@@ -2,7 +2,6 @@ package io.waveline.fabric.routes;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.common.InvalidInputException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
@@ -10,11 +9,11 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A column of values that repeat, stored as codes into a dictionary in order of first appearance.
- * The encoding is the dictionary and then runs of (difference between codes, run length), so both a
- * constant stretch and a repeated sequence take two varints.
+ * The encoding is the dictionary and then the {@link CodeRuns}.
  */
 public final class DictionaryColumn<T> {
   private final List<T> dictionary = new ArrayList<>();
@@ -22,12 +21,18 @@ public final class DictionaryColumn<T> {
   private final IntArrayList codes = new IntArrayList();
   private final Consumer<T> onNewValue;
 
-  DictionaryColumn(Consumer<T> onNewValue) {
+  /** Replaces {@link #codes} in a column whose rows are read only in order. */
+  private final @Nullable CodeRuns runs;
+
+  private int lastCode = -1;
+
+  DictionaryColumn(boolean isSequential, Consumer<T> onNewValue) {
+    runs = isSequential ? new CodeRuns() : null;
     this.onNewValue = onNewValue;
   }
 
   void add(T value) {
-    int code = codes.isEmpty() ? -1 : codes.topInt();
+    int code = lastCode;
     if (code < 0 || !dictionary.get(code).equals(value)) {
       code = codeByValue.getOrDefault(value, dictionary.size());
       if (code == dictionary.size()) {
@@ -35,7 +40,16 @@ public final class DictionaryColumn<T> {
         addValue(value);
       }
     }
-    codes.add(code);
+    addCode(code);
+  }
+
+  private void addCode(int code) {
+    lastCode = code;
+    if (runs == null) {
+      codes.add(code);
+    } else {
+      runs.add(code);
+    }
   }
 
   private void addValue(T value) {
@@ -44,15 +58,15 @@ public final class DictionaryColumn<T> {
   }
 
   int size() {
-    return codes.size();
+    return runs == null ? codes.size() : runs.size();
   }
 
   public T get(int row) {
-    return dictionary.get(codes.getInt(row));
+    return dictionary.get(getCode(row));
   }
 
   public int getCode(int row) {
-    return codes.getInt(row);
+    return runs == null ? codes.getInt(row) : runs.getCode(row);
   }
 
   public List<T> getDictionary() {
@@ -61,15 +75,9 @@ public final class DictionaryColumn<T> {
 
   void writeTo(BinaryWriter writer, BiConsumer<T, BinaryWriter> encoder) {
     writer.writeList(dictionary, encoder);
-    for (int start = 0; start < size(); ) {
-      int step = getCode(start) - (start == 0 ? 0 : getCode(start - 1));
-      int end = start + 1;
-      while (end < size() && getCode(end) - getCode(end - 1) == step) {
-        end++;
-      }
-      writer.writeSignedVarLong(step).writeVarLong(end - start);
-      start = end;
-    }
+    CodeRuns encoded = runs == null ? new CodeRuns() : runs;
+    codes.forEach(encoded::add);
+    encoded.writeTo(writer);
   }
 
   /** Fills this empty column, which must not be added to afterwards. */
@@ -77,19 +85,7 @@ public final class DictionaryColumn<T> {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       addValue(decoder.apply(reader));
     }
-    codes.ensureCapacity(rowCount);
-    long code = 0;
-    while (size() < rowCount) {
-      long step = reader.readSignedVarLong();
-      for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-        code += step;
-        if (code < 0 || code >= dictionary.size() || size() == rowCount) {
-          throw new InvalidInputException(
-              "invalid encoded routes: code %d at row %d of %d, with %d dictionary entries"
-                  .formatted(code, size(), rowCount, dictionary.size()));
-        }
-        codes.add((int) code);
-      }
-    }
+    codes.ensureCapacity(runs == null ? rowCount : 0);
+    CodeRuns.readCodes(reader, rowCount, dictionary.size(), this::addCode);
   }
 }

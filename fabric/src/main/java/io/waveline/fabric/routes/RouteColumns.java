@@ -47,18 +47,32 @@ public final class RouteColumns {
 
   /** {@code allocationListener} gets the bytes of heap that each addition needs, and may throw. */
   RouteColumns(LongConsumer allocationListener) {
+    this(allocationListener, /* isSequential= */ false);
+  }
+
+  private RouteColumns(LongConsumer allocationListener, boolean isSequential) {
     onAllocation =
         byteCount -> {
           heapBytes += byteCount;
           allocationListener.accept(byteCount);
         };
-    timesMs = new DictionaryColumn<>(_ -> onAllocation.accept(VALUE_BYTES));
+    timesMs = new DictionaryColumn<>(isSequential, _ -> onAllocation.accept(VALUE_BYTES));
     deviceNames =
-        new DictionaryColumn<>(name -> onAllocation.accept(DEVICE_BYTES + 8L * name.length()));
-    prefixes = new DictionaryColumn<>(_ -> onAllocation.accept(VALUE_BYTES));
+        new DictionaryColumn<>(
+            isSequential, name -> onAllocation.accept(DEVICE_BYTES + 8L * name.length()));
+    prefixes = new DictionaryColumn<>(isSequential, _ -> onAllocation.accept(VALUE_BYTES));
     nextHops =
         new DictionaryColumn<>(
+            isSequential,
             members -> onAllocation.accept(VALUE_BYTES + 32L * members.ifindexes.length));
+  }
+
+  /**
+   * Returns columns that keep their rows encoded. All rows must be added before the first is read,
+   * and they must be read in order.
+   */
+  public static RouteColumns createSequential() {
+    return new RouteColumns(_ -> {}, /* isSequential= */ true);
   }
 
   public void add(long timeMs, String deviceName, Prefix prefix, NextHops members) {
@@ -136,8 +150,16 @@ public final class RouteColumns {
     return readFrom(reader, Integer.MAX_VALUE, _ -> {});
   }
 
+  /** See {@link #createSequential}. */
+  public static RouteColumns readSequential(BinaryReader reader) {
+    return readRows(reader, Integer.MAX_VALUE, createSequential());
+  }
+
   static RouteColumns readFrom(BinaryReader reader, int maxRowCount, LongConsumer onAllocation) {
-    RouteColumns columns = new RouteColumns(onAllocation);
+    return readRows(reader, maxRowCount, new RouteColumns(onAllocation));
+  }
+
+  private static RouteColumns readRows(BinaryReader reader, int maxRowCount, RouteColumns columns) {
     try {
       int rowCount = readCount(reader, "update count", maxRowCount);
       columns.onAllocation.accept(ROW_BYTES * rowCount);
