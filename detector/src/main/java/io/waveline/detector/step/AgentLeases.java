@@ -222,8 +222,12 @@ final class AgentLeases {
   int limitSize(int recentCount, int agedCount, long nowMs) {
     leases.sort(Comparator.comparingLong(SflowLease::getEndMs));
     long activeFromMs = getEndMs() - ACTIVE_MS;
+    // Reordered datagrams can have a lease too, but with the same boot time.
     boolean isConcurrent =
-        leases.stream().filter(lease -> lease.getEndMs() >= activeFromMs).count() > 1;
+        leases.stream()
+            .anyMatch(
+                lease ->
+                    lease.getEndMs() >= activeFromMs && !lease.hasBootTimeOf(leases.getLast()));
     int remainingCount = recentCount;
     int remainingAgedCount = agedCount;
     // The hashes of a reused lease are needed now, and the others only after a further restart.
@@ -247,7 +251,7 @@ final class AgentLeases {
       int count = lease.getEndMs() >= activeFromMs ? recentCount : remainingCount;
       remainingCount =
           Math.max(0, remainingCount - Math.min(count, lease.counted.getRecentCount()));
-      lease.counted.limitSize(Math.max(count, lease.agedCount));
+      lease.counted.limitSize(Math.max(count, lease.agedCount), nowMs);
     }
     return agedCount - remainingAgedCount;
   }

@@ -19,6 +19,10 @@ final class CountedSet {
   static final long NOT_COUNTED = 0;
 
   private static final int MAX_SPAN_COUNT = 12;
+
+  /** The latest window keeps this many more, since reordered datagrams may still fill its gaps. */
+  private static final int MAX_LATEST_SPAN_COUNT = 64;
+
   private static final int ANCHORS_PER_OCTAVE = 4;
 
   /** The first datagrams are anchors too, since another series enters the spans there. */
@@ -118,7 +122,7 @@ final class CountedSet {
   }
 
   /** Moves all but the newest {@code recentCount} datagrams into the spans. */
-  void limitSize(int recentCount) {
+  void limitSize(int recentCount, long nowMs) {
     while (recentDatagrams.size() > recentCount) {
       SflowDatagram datagram = recentDatagrams.removeFirst();
       spans.add(CountedSpan.of(datagram));
@@ -139,7 +143,7 @@ final class CountedSet {
       fingerprints.remove(anchors.removeFirst());
       hasAllAnchors = false;
     }
-    mergeSpans();
+    mergeSpans(nowMs);
   }
 
   /**
@@ -147,11 +151,12 @@ final class CountedSet {
    * so that the newest spans stay the most exact. A gap, which a merge makes unprovable, counts
    * many times.
    */
-  private void mergeSpans() {
+  private void mergeSpans(long nowMs) {
     spans.sort(Comparator.comparingLong(CountedSpan::firstSequence));
     List<CountedSpan> sortedSpans = List.copyOf(spans);
     spans.clear();
     long maxSequence = sortedSpans.stream().mapToLong(CountedSpan::lastSequence).max().orElse(0);
+    int maxCount = MAX_SPAN_COUNT;
     for (CountedSpan span : sortedSpans) {
       if (!spans.isEmpty()
           && spans.getLast().endMs() == span.endMs()
@@ -160,7 +165,10 @@ final class CountedSet {
         continue;
       }
       spans.add(span);
-      if (spans.size() > MAX_SPAN_COUNT) {
+      if (span.endMs() == nowMs && maxCount < MAX_SPAN_COUNT + MAX_LATEST_SPAN_COUNT) {
+        maxCount++;
+      }
+      if (spans.size() > maxCount) {
         int bestIndex = 1;
         for (int index = 2; index < spans.size(); index++) {
           if (computeMergeCost(index, maxSequence) < computeMergeCost(bestIndex, maxSequence)) {

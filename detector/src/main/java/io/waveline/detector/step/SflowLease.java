@@ -137,6 +137,10 @@ final class SflowLease {
     return measureDelayChangeMs(head, datagram);
   }
 
+  boolean hasBootTimeOf(SflowLease other) {
+    return haveEqualDelays(head, other.head);
+  }
+
   static boolean haveEqualDelays(SflowDatagram earlier, SflowDatagram later) {
     return measureDelayChangeMs(earlier, later) <= MAX_DELAY_JITTER_MS;
   }

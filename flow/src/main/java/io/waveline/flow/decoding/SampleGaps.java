@@ -11,12 +11,16 @@ final class SampleGaps {
   /** With fewer samples for each source, only sources that recur early by chance are measured. */
   private static final int MIN_SAMPLES_PER_SOURCE = 4;
 
+  /** Of the latest interval in {@link Source#meanInterval}. */
+  private static final float INTERVAL_WEIGHT = 1 / 16f;
+
   private boolean hasDatagram;
   private int latestSequence;
   private int latestUptimeMs;
   private int restartCount;
   private int missedDatagramCount;
   private int sampleCount;
+  private int sourceCount;
 
   /** The samples that the sources since the last restart still need. */
   private int remainingWarmupSamples;
@@ -40,6 +44,7 @@ final class SampleGaps {
     isInOrder = hasRestarted || step > 0;
     if (isInOrder) {
       restartCount += hasRestarted ? 1 : 0;
+      sourceCount = hasRestarted ? 0 : sourceCount;
       missedDatagramCount += hasRestarted ? 0 : step - 1;
       latestSequence = sequence;
       latestUptimeMs = uptimeMs;
@@ -57,6 +62,7 @@ final class SampleGaps {
     int step = sequence - source.counters.sequence();
     int missedCount = missedDatagramCount - source.missedDatagramCount;
     if (source.restartCount == restartCount) {
+      float meanInterval = source.meanInterval > 0 ? source.meanInterval : sourceCount;
       if (step <= 0 || (missedCount == 0 && step > 1)) {
         // The numbers are constant, shared among the sources, or include dropped samples.
         remainingProbationSamples = PROBATION_SAMPLE_COUNT;
@@ -64,10 +70,15 @@ final class SampleGaps {
         remainingProbationSamples -= missedCount == 0 ? 1 : 0;
       } else if (missedCount > 0 && remainingWarmupSamples == 0) {
         gapSamples += step - 1;
-        // The source took one of the samples that have arrived since its last.
-        gapDatagrams += (double) missedCount / Math.max(1, sampleCount - source.agentSampleCount);
+        gapDatagrams += missedCount / (double) meanInterval;
+      }
+      if (remainingWarmupSamples == 0) {
+        int interval = Math.max(1, sampleCount - source.agentSampleCount);
+        source.meanInterval = meanInterval + INTERVAL_WEIGHT * (interval - meanInterval);
       }
     } else {
+      source.meanInterval = 0;
+      sourceCount++;
       remainingWarmupSamples += MIN_SAMPLES_PER_SOURCE;
     }
     source.restartCount = restartCount;
