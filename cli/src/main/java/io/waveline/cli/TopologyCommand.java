@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -76,16 +77,20 @@ final class TopologyCommand {
 
   @Command(
       name = "export",
-      description = "Writes the cluster's newest topology as devices.csv and links.csv.")
+      description =
+          "Writes the topology of the next window, or that of --from-ms, as devices.csv and links.csv.")
   void exportTopology(
       @Parameters(paramLabel = "DIR", description = "The output directory.") Path directory,
+      @Mixin EffectiveTime effectiveTime,
       @Mixin ClusterOptions cluster)
       throws IOException {
     try (ClusterClient client = cluster.openClient(Permission.READ)) {
-      Topology topology = new ClusterTopology(client).fetchSnapshot().topology();
-      if (topology == null) {
-        throw new InvalidInputException("the cluster has no topology");
-      }
+      Topology topology =
+          new ClusterTopology(client)
+              .fetchSchedule()
+              .findVersion(Objects.requireNonNullElse(effectiveTime.fromMs, Long.MIN_VALUE))
+              .orElseThrow(() -> new InvalidInputException("the cluster has no topology"))
+              .topology();
       topology.writeCsv(Files.createDirectories(directory));
     }
   }

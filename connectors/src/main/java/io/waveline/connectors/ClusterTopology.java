@@ -8,45 +8,65 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /** Reads and replaces the topology of a running cluster. */
 public final class ClusterTopology {
   private static final String PATH = "/api/v1/topology";
 
-  /** The part of the API's answer that identifies the topology. */
-  record Versions(List<JsonNode> versions, long revision) {}
+  /** A version can end or be replaced between its listing and its download. */
+  private static final int MAX_ATTEMPT_COUNT = 3;
 
-  /**
-   * The cluster's newest topology, which may be only scheduled.
-   *
-   * @param revision at most that of {@code topology}, so a change that names it overwrites no other
-   * @param topology null in a cluster that has none
-   */
-  public record Snapshot(long revision, @Nullable Topology topology) {}
+  /** {@code fromMs} is null for a version that applies to all earlier windows. */
+  record ListedVersion(@Nullable Long fromMs, String digest) {}
+
+  record Listing(List<ListedVersion> versions, long revision) {}
 
   private final ClusterClient client;
-  private @Nullable Versions cachedVersions;
-  private @Nullable Topology cachedTopology;
+  private final Map<String, Topology> topologiesByDigest = new HashMap<>();
 
   public ClusterTopology(ClusterClient client) {
     this.client = client;
   }
 
-  /** Downloads the topology unless it is unchanged since the previous call. */
-  public Snapshot fetchSnapshot() throws IOException {
-    Versions versions = client.getJson(PATH, Versions.class);
-    if (!versions.equals(cachedVersions)) {
-      cachedTopology =
-          versions.versions().isEmpty()
-              ? null
-              : Topology.decode(Compression.decompress(client.get(PATH + "/content")));
-      cachedVersions = versions;
+  /** Downloads the versions that the previous call did not return. */
+  public TopologySchedule fetchSchedule() throws IOException {
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      Listing listing = client.getJson(PATH, Listing.class);
+      topologiesByDigest
+          .keySet()
+          .retainAll(listing.versions().stream().map(ListedVersion::digest).toList());
+      List<TopologySchedule.Version> versions = new ArrayList<>();
+      long untilMs = Long.MAX_VALUE;
+      for (ListedVersion listed : listing.versions().reversed()) {
+        long fromMs = Objects.requireNonNullElse(listed.fromMs(), Long.MIN_VALUE);
+        if (!topologiesByDigest.containsKey(listed.digest())) {
+          downloadTopology(fromMs);
+        }
+        Topology topology = topologiesByDigest.get(listed.digest());
+        if (topology != null) {
+          versions.addFirst(new TopologySchedule.Version(fromMs, untilMs, topology));
+        }
+        untilMs = fromMs;
+      }
+      if (versions.size() == listing.versions().size()) {
+        return new TopologySchedule(listing.revision(), versions);
+      }
     }
-    return new Snapshot(versions.revision(), cachedTopology);
+    throw new IOException(
+        "the cluster sent another topology than it lists; if a change is scheduled, upgrade its analyzers");
+  }
+
+  private void downloadTopology(long fromMs) throws IOException {
+    byte[] content = client.get(PATH + "/content?from_ms=" + Math.max(0, fromMs));
+    Topology topology = Topology.decode(Compression.decompress(content));
+    topologiesByDigest.putIfAbsent(topology.getContentHash().toString(), topology);
   }
 
   /**

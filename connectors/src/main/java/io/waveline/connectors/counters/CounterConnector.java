@@ -4,7 +4,7 @@ import io.waveline.common.Metrics;
 import io.waveline.connectors.ClusterTopology;
 import io.waveline.connectors.ConcurrentRequests;
 import io.waveline.connectors.OutcomeCounter;
-import io.waveline.fabric.Topology;
+import io.waveline.connectors.TopologySchedule;
 import io.waveline.protocol.client.ClusterClient;
 import io.waveline.protocol.sender.OutcomeCounts;
 import io.waveline.runtime.Endpoint;
@@ -40,7 +40,8 @@ public final class CounterConnector implements AutoCloseable {
   private final AtomicLong failureCount = new AtomicLong();
   private final Set<String> loggedWarnings = ConcurrentHashMap.newKeySet();
   private final Set<String> loggedFailures = ConcurrentHashMap.newKeySet();
-  private @Nullable PortResolver resolver;
+  private TopologySchedule schedule = new TopologySchedule(0, List.of());
+  private CounterPoller.@Nullable Context context;
   private long nextWarningResetMs;
   private volatile @Nullable String latestFailure;
 
@@ -53,7 +54,9 @@ public final class CounterConnector implements AutoCloseable {
       sources.add(new PrometheusSource(entry, configFile));
       pollers.add(
           new CounterPoller(
-              sources.getLast(), warning -> logOnce(loggedWarnings, label + warning)));
+              sources.getLast(),
+              entry.preset(),
+              warning -> logOnce(loggedWarnings, label + warning)));
     }
     client = config.openClient(configFile);
     clusterTopology = new ClusterTopology(client);
@@ -73,8 +76,8 @@ public final class CounterConnector implements AutoCloseable {
       loggedFailures.clear();
     }
     long previousFailureCount = failureCount.get();
-    refreshTopology();
-    PortResolver current = resolver;
+    refreshTopology(nowMs);
+    CounterPoller.Context current = context;
     if (current != null) {
       var _ =
           ConcurrentRequests.sendAll(
@@ -82,7 +85,10 @@ public final class CounterConnector implements AutoCloseable {
               pollers.size(),
               poller -> {
                 try {
-                  poller.pollSource(current, nowMs, sender::addSample);
+                  poller.pollSource(
+                      current,
+                      nowMs,
+                      sample -> sender.addSample(sample, current.version().untilMs()));
                 } catch (IOException failure) {
                   recordFailure(failure);
                 }
@@ -120,16 +126,15 @@ public final class CounterConnector implements AutoCloseable {
     runtime.close();
   }
 
-  private void refreshTopology() {
+  private void refreshTopology(long nowMs) {
     try {
-      Topology topology = clusterTopology.fetchSnapshot().topology();
-      if (topology != null
-          && (resolver == null
-              || !resolver.getTopology().getContentHash().equals(topology.getContentHash()))) {
-        resolver = new PortResolver(topology);
-      }
+      schedule = clusterTopology.fetchSchedule();
     } catch (IOException failure) {
       recordFailure(failure);
+    }
+    TopologySchedule.Version version = schedule.findVersion(nowMs).orElse(null);
+    if (version != null && (context == null || !context.version().equals(version))) {
+      context = new CounterPoller.Context(version);
     }
   }
 

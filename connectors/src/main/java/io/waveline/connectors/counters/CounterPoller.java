@@ -2,16 +2,18 @@ package io.waveline.connectors.counters;
 
 import io.waveline.common.IpAddress;
 import io.waveline.connectors.ConcurrentRequests;
+import io.waveline.connectors.TopologySchedule;
 import io.waveline.connectors.counters.CounterSource.PortSample;
 import io.waveline.fabric.Device;
-import io.waveline.fabric.Topology;
 import io.waveline.flow.InterfaceCounters;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -31,28 +33,43 @@ final class CounterPoller {
   record DeviceSample(
       IpAddress address, boolean isHost, long timeMs, List<InterfaceCounters> ports) {}
 
-  private final CounterSource source;
-  private final Consumer<String> warnings;
-  private final Map<String, Long> polledMsByTarget = new ConcurrentHashMap<>();
-
-  CounterPoller(CounterSource source, Consumer<String> warnings) {
-    this.source = source;
-    this.warnings = warnings;
+  /** What all pollers share while one version of the topology applies. */
+  record Context(TopologySchedule.Version version, PortResolver resolver, PresetSelector presets) {
+    Context(TopologySchedule.Version version) {
+      this(version, new PortResolver(version.topology()), new PresetSelector());
+    }
   }
 
-  /** Passes the new samples to {@code output}, from several threads. */
-  void pollSource(PortResolver resolver, long nowMs, Consumer<DeviceSample> output)
-      throws IOException {
+  private final CounterSource source;
+  private final MetricSchema.Preset preset;
+  private final Consumer<String> warnings;
+  private final TargetMatcher matcher;
+  private final Map<String, Long> polledMsByTarget = new ConcurrentHashMap<>();
+
+  CounterPoller(CounterSource source, MetricSchema.Preset preset, Consumer<String> warnings) {
+    this.source = source;
+    this.preset = preset;
+    this.warnings = warnings;
+    matcher = new TargetMatcher(warnings);
+  }
+
+  /**
+   * Passes the new samples to {@code output}, from several threads. Those from before the version
+   * of {@code context} are left out, because their ports may have had other cables or ifindexes.
+   */
+  void pollSource(Context context, long nowMs, Consumer<DeviceSample> output) throws IOException {
     Map<String, Long> latestMsByTarget = source.listTargets(nowMs);
     if (latestMsByTarget.isEmpty()) {
       warnings.accept("no series matches; check preset, metric_prefix and labels");
     }
     polledMsByTarget.keySet().retainAll(latestMsByTarget.keySet());
+    Map<String, Integer> devices =
+        matcher.matchTargets(context.resolver(), latestMsByTarget.keySet(), nowMs);
     List<String> dueTargets =
         latestMsByTarget.entrySet().stream()
             .filter(entry -> entry.getValue() > getPolledMs(entry.getKey(), nowMs))
             .map(Map.Entry::getKey)
-            .filter(target -> isInInventory(resolver, target))
+            .filter(devices::containsKey)
             .sorted()
             .toList();
     var _ =
@@ -62,10 +79,11 @@ final class CounterPoller {
             targets -> {
               source.readSamples(targets, nowMs).stream()
                   .filter(sample -> sample.timeMs() > getPolledMs(sample.target(), nowMs))
+                  .filter(sample -> sample.timeMs() >= context.version().fromMs())
                   .collect(
                       Collectors.groupingBy(sample -> Map.entry(sample.target(), sample.timeMs())))
                   .values()
-                  .forEach(samples -> toDeviceSample(resolver, samples).ifPresent(output));
+                  .forEach(samples -> toDeviceSample(context, devices, samples).ifPresent(output));
               return targets;
             });
   }
@@ -74,35 +92,36 @@ final class CounterPoller {
     return Math.max(polledMsByTarget.getOrDefault(target, 0L), nowMs - MAX_AGE_MS);
   }
 
-  private boolean isInInventory(PortResolver resolver, String target) {
-    int device = resolver.findDevice(target);
-    if (device == Topology.NONE || resolver.getTopology().getDevice(device).address() == null) {
-      warnings.accept(
-          "target '"
-              + target
-              + "' is left out: it is no device with an address in devices.csv; see device_label");
-      return false;
-    }
-    return true;
-  }
-
-  private Optional<DeviceSample> toDeviceSample(PortResolver resolver, List<PortSample> samples) {
+  private Optional<DeviceSample> toDeviceSample(
+      Context context, Map<String, Integer> devices, List<PortSample> samples) {
+    PortResolver resolver = context.resolver();
     PortSample first = samples.getFirst();
-    polledMsByTarget.merge(first.target(), first.timeMs(), Math::max);
-    int index = resolver.findDevice(first.target());
-    List<InterfaceCounters> ports =
-        samples.stream()
-            .flatMap(sample -> resolver.toCounters(index, sample).stream())
-            .sorted(Comparator.comparingInt(InterfaceCounters::ifindex))
-            .toList();
-    if (ports.isEmpty()) {
-      warnings.accept(
-          "target '"
-              + first.target()
-              + "' has no port that links.csv lists by "
-              + (first.hasIfindex() ? "ifindex" : "interface name"));
+    Integer index = devices.get(first.target());
+    if (index == null) {
       return Optional.empty();
     }
+    polledMsByTarget.merge(first.target(), first.timeMs(), Math::max);
+    List<InterfaceCounters> ports = new ArrayList<>();
+    boolean hasListedPort = false;
+    for (PortSample sample : samples) {
+      OptionalInt port = resolver.findPort(index, sample, warnings);
+      if (port.isPresent()) {
+        Optional<InterfaceCounters> counters = resolver.toCounters(port.getAsInt(), sample);
+        hasListedPort |= counters.isPresent();
+        counters
+            .filter(_ -> context.presets().acceptSample(port.getAsInt(), preset, sample))
+            .ifPresent(ports::add);
+      }
+    }
+    if (!hasListedPort) {
+      warnings.accept(
+          "target '%s' has no port that links.csv lists by interface name or ifindex"
+              .formatted(first.target()));
+    }
+    if (ports.isEmpty()) {
+      return Optional.empty();
+    }
+    ports.sort(Comparator.comparingInt(InterfaceCounters::ifindex));
     Device device = resolver.getTopology().getDevice(index);
     return Optional.of(
         new DeviceSample(

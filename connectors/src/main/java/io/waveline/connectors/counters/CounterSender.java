@@ -46,9 +46,15 @@ final class CounterSender implements AutoCloseable {
     loop.execute(sender::setInputOptional);
   }
 
-  /** Any thread may call it. */
-  void addSample(DeviceSample sample) {
+  /**
+   * Any thread may call it. From {@code untilMs} on it discards {@code sample}, whose ifindexes the
+   * cluster would look up in another topology.
+   */
+  void addSample(DeviceSample sample, long untilMs) {
     long nowMs = Math.max(clock.millis(), sample.timeMs());
+    if (nowMs >= untilMs) {
+      return;
+    }
     loop.execute(
         () -> {
           if (sender.getBufferedBytes() >= MAX_BUFFERED_BYTES) {

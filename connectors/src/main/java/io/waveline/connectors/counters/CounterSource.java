@@ -6,13 +6,9 @@ import java.util.Map;
 
 /** A monitoring system that has the port counters of devices, which it calls targets. */
 interface CounterSource extends AutoCloseable {
-  /** One port's values, as far as the source has them. The port has an ifindex, or else a name. */
+  /** One port's values, as far as the source has them. An unknown ifindex or name is empty. */
   record PortSample(
-      String target,
-      String port,
-      boolean hasIfindex,
-      long timeMs,
-      Map<PortMetric, Double> values) {}
+      String target, String ifindex, String name, long timeMs, Map<PortMetric, Double> values) {}
 
   /** Returns the time of each target's latest sample up to {@code timeMs}. */
   Map<String, Long> listTargets(long timeMs) throws IOException;

@@ -8,12 +8,12 @@ import java.util.stream.Stream;
 
 /**
  * How an exporter names its metrics and labels. {@code speedUnitBps} is the unit of its speed
- * metric.
+ * metric. {@code ifindexLabel} is empty if it has no such label.
  */
 record MetricSchema(
     String targetLabel,
-    String portLabel,
-    boolean isPortIfindex,
+    String nameLabel,
+    String ifindexLabel,
     double speedUnitBps,
     Map<PortMetric, String> names) {
   /** The usual exporters. Names are in the order of {@link PortMetric}. */
@@ -31,8 +31,8 @@ record MetricSchema(
         case SNMP_EXPORTER ->
             new MetricSchema(
                 "instance",
+                "ifName",
                 "ifIndex",
-                true,
                 1e6,
                 mapNames(
                     "if",
@@ -43,12 +43,11 @@ record MetricSchema(
             new MetricSchema(
                 "source",
                 "interface_name",
-                false,
+                "",
                 1,
                 mapNames("interfaces_interface_state_counters_", openConfigCounters));
         case TELEGRAF_GNMI ->
-            new MetricSchema(
-                "source", "name", false, 1, mapNames("ifcounters_", openConfigCounters));
+            new MetricSchema("source", "name", "", 1, mapNames("ifcounters_", openConfigCounters));
       };
     }
 
@@ -66,7 +65,7 @@ record MetricSchema(
       return new MetricSchema(
           "instance",
           "device",
-          false,
+          "",
           Byte.SIZE,
           mapNames("node_network_", input + " " + output + " speed_bytes up"));
     }

@@ -7,10 +7,13 @@ import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.InterfaceCounters;
 import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,6 +22,14 @@ import java.util.stream.IntStream;
 /** Maps a monitoring system's targets and ports to the devices and ifindexes of one topology. */
 final class PortResolver {
   private static final Pattern HOST_AND_PORT = Pattern.compile("(?:\\[(.*)]|([^:]*))(?::\\d+)?");
+
+  /**
+   * The device of a target.
+   *
+   * @param host the target's host name or address, in lower case
+   * @param isExact whether that is the device's whole name or its address
+   */
+  record Match(int device, String host, boolean isExact) {}
 
   private final Topology topology;
   private final DeviceNames names;
@@ -37,38 +48,80 @@ final class PortResolver {
   }
 
   /**
-   * Returns the device that {@code target} gives by name or address, with any port, or {@link
-   * Topology#NONE}.
+   * Returns the device that {@code target} gives by name or address, with any port, if that device
+   * has an address.
    */
-  int findDevice(String target) {
+  Optional<Match> findDevice(String target) {
     Matcher matcher = HOST_AND_PORT.matcher(target);
     String host =
         matcher.matches() ? Objects.requireNonNullElse(matcher.group(1), matcher.group(2)) : target;
-    return names
-        .findName(target)
-        .or(() -> names.findName(host))
-        .map(topology::findDevice)
-        .orElseGet(() -> findByAddress(host));
+    Optional<String> name = names.findName(target).or(() -> names.findName(host));
+    int device = name.map(topology::findDevice).orElseGet(() -> findByAddress(host));
+    if (device == Topology.NONE || topology.getDevice(device).address() == null) {
+      return Optional.empty();
+    }
+    boolean isExact =
+        name.map(found -> found.equalsIgnoreCase(target) || found.equalsIgnoreCase(host))
+            .orElse(true);
+    return Optional.of(new Match(device, host.toLowerCase(Locale.ROOT), isExact));
   }
 
-  /** Returns nothing for a port without a link, or without both octet counters. */
-  Optional<InterfaceCounters> toCounters(int device, PortSample sample) {
-    Map<PortMetric, Double> values = sample.values();
-    OptionalInt link =
+  /**
+   * Returns the directed link that leaves {@code device} by the port of {@code sample}. An import
+   * numbers the ports of hosts arbitrarily, so a host's named port matches only by its name.
+   *
+   * @param warnings receives the reason if the port is ambiguous
+   */
+  OptionalInt findPort(int device, PortSample sample, Consumer<String> warnings) {
+    boolean isHost = topology.getDevice(device).isHost();
+    int[] links =
         topology
             .listEgressLinks(device)
             .filter(
-                port ->
-                    sample
-                        .port()
-                        .equals(
-                            sample.hasIfindex()
-                                ? Integer.toUnsignedString(topology.getSourceIfindex(port))
-                                : topology.getSourceInterface(port)))
-            .findFirst();
-    if (link.isEmpty()
-        || sample.port().isEmpty()
-        || !values.containsKey(PortMetric.INPUT_OCTETS)
+                link -> {
+                  String name = topology.getSourceInterface(link);
+                  return (!name.isEmpty() && name.equals(sample.name()))
+                      || ((name.isEmpty() || !isHost)
+                          && formatIfindex(link).equals(sample.ifindex()));
+                })
+            .toArray();
+    if (links.length == 0) {
+      return OptionalInt.empty();
+    }
+    String ifindex = formatIfindex(links[0]);
+    String conflict;
+    if (!isHost
+        && !sample.ifindex().isEmpty()
+        && Arrays.stream(links).anyMatch(link -> !formatIfindex(link).equals(sample.ifindex()))) {
+      conflict = "links.csv gives it another ifindex than " + sample.ifindex();
+    } else if (links.length > 1) {
+      conflict = "it has " + links.length + " links in links.csv";
+    } else if (isHost
+        && topology
+                .listEgressLinks(device)
+                .filter(link -> formatIfindex(link).equals(ifindex))
+                .count()
+            > 1) {
+      // The cluster identifies a port by its ifindex.
+      conflict =
+          "links.csv gives ifindex %s to several ports of the host; give each its own"
+              .formatted(ifindex);
+    } else {
+      return OptionalInt.of(links[0]);
+    }
+    warnings.accept(
+        "port '%s' of target '%s' is left out: %s"
+            .formatted(
+                sample.name().isEmpty() ? sample.ifindex() : sample.name(),
+                sample.target(),
+                conflict));
+    return OptionalInt.empty();
+  }
+
+  /** Returns nothing for a sample without both octet counters. */
+  Optional<InterfaceCounters> toCounters(int port, PortSample sample) {
+    Map<PortMetric, Double> values = sample.values();
+    if (!values.containsKey(PortMetric.INPUT_OCTETS)
         || !values.containsKey(PortMetric.OUTPUT_OCTETS)) {
       return Optional.empty();
     }
@@ -79,7 +132,7 @@ final class PortResolver {
         };
     return Optional.of(
         new InterfaceCounters(
-            topology.getSourceIfindex(link.getAsInt()),
+            topology.getSourceIfindex(port),
             0,
             Math.round(values.getOrDefault(PortMetric.SPEED, 0.0)),
             InterfaceCounters.POLLED
@@ -94,6 +147,10 @@ final class PortResolver {
             (int) counter.applyAsLong(PortMetric.OUTPUT_PACKETS),
             (int) counter.applyAsLong(PortMetric.OUTPUT_DISCARDS),
             (int) counter.applyAsLong(PortMetric.OUTPUT_ERRORS)));
+  }
+
+  private String formatIfindex(int link) {
+    return Integer.toUnsignedString(topology.getSourceIfindex(link));
   }
 
   /**

@@ -45,8 +45,8 @@ public record PrometheusConfig(
     names.putAll(Objects.requireNonNullElse(metrics, Map.of()));
     return new MetricSchema(
         Objects.requireNonNullElse(deviceLabel, schema.targetLabel()),
-        schema.portLabel(),
-        schema.isPortIfindex(),
+        schema.nameLabel(),
+        schema.ifindexLabel(),
         schema.speedUnitBps(),
         names);
   }

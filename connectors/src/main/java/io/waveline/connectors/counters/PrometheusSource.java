@@ -89,7 +89,8 @@ final class PrometheusSource implements CounterSource {
           .computeIfAbsent(
               List.of(
                   getTarget(series),
-                  labels.getOrDefault(schema.portLabel(), ""),
+                  labels.getOrDefault(schema.ifindexLabel(), ""),
+                  labels.getOrDefault(schema.nameLabel(), ""),
                   labels.getOrDefault("job", ""),
                   labels.getOrDefault("instance", "")),
               _ -> new HashMap<>())
@@ -113,13 +114,9 @@ final class PrometheusSource implements CounterSource {
           Double timeS = valuesByName.get(TIME_LABEL);
           if (timeS != null) {
             samples.merge(
-                key.subList(0, 2),
+                key.subList(0, 3),
                 new PortSample(
-                    key.get(0),
-                    key.get(1),
-                    schema.isPortIfindex(),
-                    Math.round(1000 * timeS),
-                    values),
+                    key.get(0), key.get(1), key.get(2), Math.round(1000 * timeS), values),
                 BinaryOperator.maxBy(Comparator.comparingLong(PortSample::timeMs)));
           }
         });

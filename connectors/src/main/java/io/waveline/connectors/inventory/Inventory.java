@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import tools.jackson.databind.MappingIterator;
 import tools.jackson.databind.SequenceWriter;
 import tools.jackson.dataformat.csv.CsvMapper;
@@ -75,6 +76,26 @@ record Inventory(List<Row> devices, List<Row> links) {
             .filter(device -> portCounts.getOrDefault(device.get("name"), 1) > 0)
             .toList(),
         numbered);
+  }
+
+  /** Gives each link whose speed is unknown, or lower than in {@code previous}, the former one. */
+  Inventory keepHigherSpeeds(Inventory previous, Consumer<String> warnings) {
+    Map<String, String> knownSpeeds = new HashMap<>();
+    previous.links().forEach(link -> knownSpeeds.put(link.get("id"), link.get("speed_gbps")));
+    List<Row> kept = new ArrayList<>();
+    for (Row link : links) {
+      String speed = link.get("speed_gbps");
+      String knownSpeed = knownSpeeds.get(link.get("id"));
+      if (knownSpeed != null
+          && (speed.isEmpty() || Double.parseDouble(speed) < Double.parseDouble(knownSpeed))) {
+        warnings.accept(
+            "link %s keeps speed_gbps %s although its port reports %s; a rule under links sets another speed"
+                .formatted(link.get("id"), knownSpeed, speed.isEmpty() ? "none" : speed));
+        link = link.withFields(Map.of("speed_gbps", knownSpeed));
+      }
+      kept.add(link);
+    }
+    return new Inventory(devices, kept);
   }
 
   private static List<Row> readRows(Path file) {

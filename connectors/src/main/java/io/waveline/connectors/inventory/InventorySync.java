@@ -4,12 +4,14 @@ import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Yaml;
 import io.waveline.connectors.ClusterTopology;
+import io.waveline.connectors.TopologySchedule;
 import io.waveline.fabric.Topology;
 import io.waveline.protocol.client.ClusterClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -20,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InventorySync implements AutoCloseable {
   /**
-   * A validated inventory whose files are in the output directory, and the cluster's revision that
-   * it was compared with.
+   * A validated inventory whose files are in the output directory, and the schedule that it was
+   * compared with.
    */
-  public record Proposal(InventoryDifference difference, long revision) {}
+  public record Proposal(InventoryDifference difference, TopologySchedule schedule) {}
 
   private final InventoryConfig config;
   private final InventorySource source;
@@ -51,12 +53,20 @@ public final class InventorySync implements AutoCloseable {
    */
   public Proposal readSource(boolean prune, Consumer<String> warnings) throws IOException {
     Path pendingDirectory = Files.createDirectories(outputDirectory.resolve("pending"));
-    ClusterTopology.Snapshot snapshot = fetchSnapshot();
-    Topology topology = snapshot.topology();
+    TopologySchedule schedule = fetchSchedule();
+    Topology topology =
+        schedule
+            .findVersion(System.currentTimeMillis())
+            .map(TopologySchedule.Version::topology)
+            .orElse(null);
     Inventory previous =
         topology == null ? Inventory.EMPTY : Inventory.ofTopology(topology, pendingDirectory);
     Inventory rows = source.readInventory(prune ? Inventory.EMPTY : previous, warnings);
-    rows = config.applyRules(LinkIds.reuseIds(rows, previous)).completeHosts();
+    rows = LinkIds.reuseIds(rows, previous);
+    if (source.hasNegotiatedSpeeds()) {
+      rows = rows.keepHigherSpeeds(previous, warnings);
+    }
+    rows = config.applyRules(rows).completeHosts();
     if (rows.links().isEmpty()) {
       throw new InvalidInputException("the source has no links; check its filters and the rules");
     }
@@ -68,14 +78,20 @@ public final class InventorySync implements AutoCloseable {
           StandardCopyOption.ATOMIC_MOVE);
     }
     Files.delete(pendingDirectory);
-    return new Proposal(new InventoryDifference(previous, current), snapshot.revision());
+    return new Proposal(new InventoryDifference(previous, current), schedule);
   }
 
   /**
-   * Loads the latest proposal, unless it changes more than {@code max_change_percent} and {@code
-   * force} is false.
+   * Loads the latest proposal, unless that would cancel a scheduled topology, or it changes more
+   * than {@code max_change_percent} and {@code force} is false.
    */
   public void loadProposal(Proposal proposal, boolean force) throws IOException {
+    List<TopologySchedule.Version> scheduled = proposal.schedule().listScheduledVersions();
+    if (!scheduled.isEmpty()) {
+      throw new InvalidInputException(
+          "not loaded: that would cancel the topology that is scheduled from %s. To cancel it, run 'waveline topology load %s'"
+              .formatted(Instant.ofEpochMilli(scheduled.getFirst().fromMs()), outputDirectory));
+    }
     double percent = proposal.difference().getAffectedPercent();
     if (!force && percent > config.resolveMaxChangePercent()) {
       throw new InvalidInputException(
@@ -83,7 +99,7 @@ public final class InventorySync implements AutoCloseable {
               .formatted(percent, config.resolveMaxChangePercent()));
     }
     Objects.requireNonNull(clusterTopology)
-        .uploadFiles(outputDirectory, "?revision=" + proposal.revision());
+        .uploadFiles(outputDirectory, "?revision=" + proposal.schedule().revision());
   }
 
   @Override
@@ -93,11 +109,17 @@ public final class InventorySync implements AutoCloseable {
     }
   }
 
-  private ClusterTopology.Snapshot fetchSnapshot() throws IOException {
+  private TopologySchedule fetchSchedule() throws IOException {
     if (clusterTopology != null) {
-      return clusterTopology.fetchSnapshot();
+      return clusterTopology.fetchSchedule();
     }
     boolean hasFiles = FileChecks.exists(outputDirectory.resolve(Topology.DEVICES_FILE_NAME));
-    return new ClusterTopology.Snapshot(0, hasFiles ? Topology.load(outputDirectory) : null);
+    return new TopologySchedule(
+        0,
+        hasFiles
+            ? List.of(
+                new TopologySchedule.Version(
+                    Long.MIN_VALUE, Long.MAX_VALUE, Topology.load(outputDirectory)))
+            : List.of());
   }
 }

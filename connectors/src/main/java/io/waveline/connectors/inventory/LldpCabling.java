@@ -6,9 +6,11 @@ import io.waveline.connectors.inventory.SwitchReport.Interface;
 import io.waveline.connectors.inventory.SwitchReport.Neighbor;
 import io.waveline.fabric.Device;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,26 +19,26 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Joins the switches' reports into cables. LLDP does not show a cable that is down, so a known
  * cable stays until one of its ports is gone or has another cable.
  */
 final class LldpCabling {
+  private static final Pattern MANAGEMENT_VRF = Pattern.compile("(?i)mgmt|management");
+
   private final LldpConfig config;
   private final Consumer<String> warnings;
   private final DeviceNames switchNames;
   private final Map<String, SwitchReport> reports = new TreeMap<>();
   private final Map<String, Row> hosts = new TreeMap<>();
-  private final Map<String, String> managementAddresses = new HashMap<>();
   private final List<Row> links = new ArrayList<>();
   private final Set<Port> cabledPorts = new HashSet<>();
 
-  /**
-   * For each switch interface, the interfaces of switches that it has heard or that have heard it.
-   */
-  private final Map<Interface, Set<Interface>> peers = new LinkedHashMap<>();
-
+  private final SwitchPeers switchPeers = new SwitchPeers(reports, this::warnAbout);
+  private final Map<String, Set<String>> cabledPortsByHost = new HashMap<>();
   private final Map<Interface, List<Neighbor>> hostNeighbors = new LinkedHashMap<>();
 
   LldpCabling(LldpConfig config, List<SwitchReport> reports, Consumer<String> warnings) {
@@ -50,8 +52,10 @@ final class LldpCabling {
     reports
         .values()
         .forEach(report -> report.neighbors().forEach(neighbor -> addNeighbor(report, neighbor)));
-    peers.forEach(this::addSwitchLink);
-    hostNeighbors.forEach(this::addHostLink);
+    Map<Interface, Set<Interface>> peers = switchPeers.findPeers();
+    peers.forEach((local, remotes) -> addSwitchLink(local, remotes, peers));
+    groupByHost(peers.keySet()).forEach(this::addHost);
+    Map<String, String> managementAddresses = switchPeers.findManagementAddresses();
     Map<String, Row> devices = new TreeMap<>();
     Set<String> listedSwitches = Set.copyOf(config.switches());
     previous.devices().stream()
@@ -66,21 +70,35 @@ final class LldpCabling {
                     name,
                     "switch",
                     "default",
-                    findAddress(report)
+                    findAddress(report, managementAddresses)
                         .orElse(devices.getOrDefault(name, Row.EMPTY).get("address")))));
+    Map<String, Long> formerLinkCounts =
+        previous.links().stream()
+            .flatMap(link -> Stream.of(link.get("a_device"), link.get("b_device")))
+            .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
     previous.links().stream()
         .filter(
             link ->
                 devices.containsKey(link.get("a_device"))
                     && devices.containsKey(link.get("b_device")))
+        .filter(
+            link ->
+                Port.SIDES.stream()
+                    .noneMatch(side -> isCabledHostPort(Port.ofSide(link, side), formerLinkCounts)))
         .forEach(this::keepUnseenLink);
     return new Inventory(List.copyOf(devices.values()), links);
   }
 
   private void addNeighbor(SwitchReport report, Neighbor neighbor) {
     Interface local = report.interfaces().get(neighbor.localInterface());
-    // FRR lists only the default VRF, so this leaves out a management port in another.
     if (local == null) {
+      warnAbout(
+          new Port(report.name(), neighbor.localInterface(), "", ""),
+          "interfaces_command does not list that port");
+      return;
+    }
+    if (MANAGEMENT_VRF.matcher(local.vrfName()).matches()) {
+      warnAbout(local, "the port is in the management VRF '" + local.vrfName() + "'");
       return;
     }
     String switchName = switchNames.findName(neighbor.systemName()).orElse(null);
@@ -107,31 +125,11 @@ final class LldpCabling {
       }
       return;
     }
-    neighbor.addresses().stream()
-        .findFirst()
-        .ifPresent(address -> managementAddresses.putIfAbsent(switchName, address));
-    SwitchReport remoteReport = reports.get(switchName);
-    if (remoteReport != null) {
-      remoteReport
-          .findInterface(neighbor)
-          .ifPresentOrElse(
-              remote -> {
-                peers.computeIfAbsent(local, _ -> new HashSet<>()).add(remote);
-                peers.computeIfAbsent(remote, _ -> new HashSet<>()).add(local);
-              },
-              () ->
-                  warnAbout(
-                      local,
-                      switchName
-                          + " has no interface '"
-                          + neighbor.portId()
-                          + "' or '"
-                          + neighbor.portDescription()
-                          + "'"));
-    }
+    switchPeers.addNeighbor(local, neighbor, switchName);
   }
 
-  private void addSwitchLink(Interface local, Set<Interface> remotes) {
+  private void addSwitchLink(
+      Interface local, Set<Interface> remotes, Map<Interface, Set<Interface>> peers) {
     Interface remote = remotes.iterator().next();
     if (remotes.size() > 1) {
       warnAbout(
@@ -151,22 +149,71 @@ final class LldpCabling {
     }
   }
 
-  private void addHostLink(Interface local, List<Neighbor> neighbors) {
-    Neighbor host = neighbors.getFirst();
-    if (neighbors.size() > 1 || peers.containsKey(local)) {
-      warnAbout(
-          local, "host '" + host.systemName() + "' is not its only neighbor; see host_pattern");
+  /** Returns, by system name, the ports whose only neighbor is that host. */
+  private Map<String, Map<Interface, Neighbor>> groupByHost(Set<Interface> switchFacingPorts) {
+    Map<String, Map<Interface, Neighbor>> portsByHost = new TreeMap<>();
+    hostNeighbors.forEach(
+        (local, neighbors) -> {
+          Neighbor host = neighbors.getFirst();
+          if (neighbors.size() > 1 || switchFacingPorts.contains(local)) {
+            warnAbout(
+                local,
+                "host '" + host.systemName() + "' is not its only neighbor; see host_pattern");
+          } else {
+            portsByHost
+                .computeIfAbsent(host.systemName(), _ -> new LinkedHashMap<>())
+                .put(local, host);
+          }
+        });
+    return portsByHost;
+  }
+
+  /** Some LLDP agents have a chassis id for each port, so equal addresses identify a host too. */
+  private void addHost(String name, Map<Interface, Neighbor> neighborsByPort) {
+    Collection<Neighbor> neighbors = neighborsByPort.values();
+    if (neighbors.stream().map(Neighbor::chassisId).distinct().count() > 1
+        && neighbors.stream().map(host -> Set.copyOf(host.addresses())).distinct().count() > 1) {
+      neighborsByPort
+          .keySet()
+          .forEach(
+              local ->
+                  warnAbout(
+                      local,
+                      "hosts with different chassis ids and addresses announce the name '"
+                          + name
+                          + "'"));
       return;
     }
-    cabledPorts.add(local.port());
-    hosts.put(
-        host.systemName(),
-        Row.ofDevice(
-            host.systemName(), Device.HOST_ROLE, "default", String.join(" ", host.addresses())));
-    String portName = host.portDescription().isEmpty() ? host.portId() : host.portDescription();
-    links.add(
-        Port.createLink(
-            local.port(), new Port(host.systemName(), portName, "", ""), local.speedGbps()));
+    Set<String> addresses = new LinkedHashSet<>();
+    neighborsByPort.forEach(
+        (local, host) -> {
+          String portName = host.getPortName();
+          if (neighbors.stream().filter(other -> other.getPortName().equals(portName)).count()
+              > 1) {
+            warnAbout(
+                local,
+                "another port has heard '%s' of host '%s' too, as just after a cable was moved"
+                    .formatted(portName, name));
+            return;
+          }
+          addresses.addAll(host.addresses());
+          cabledPorts.add(local.port());
+          cabledPortsByHost.computeIfAbsent(name, _ -> new HashSet<>()).add(portName);
+          links.add(
+              Port.createLink(local.port(), new Port(name, portName, "", ""), local.speedGbps()));
+        });
+    if (!addresses.isEmpty()) {
+      hosts.put(name, Row.ofDevice(name, Device.HOST_ROLE, "default", String.join(" ", addresses)));
+    }
+  }
+
+  /** A port without a name counts as cabled if LLDP shows as many ports as its host had. */
+  private boolean isCabledHostPort(Port former, Map<String, Long> formerLinkCounts) {
+    Set<String> portNames = cabledPortsByHost.get(former.device());
+    return portNames != null
+        && (former.name().isEmpty()
+            ? portNames.size() >= formerLinkCounts.getOrDefault(former.device(), 0L)
+            : portNames.contains(former.name()));
   }
 
   private void keepUnseenLink(Row link) {
@@ -186,7 +233,8 @@ final class LldpCabling {
     links.add(link);
   }
 
-  private Optional<String> findAddress(SwitchReport report) {
+  private Optional<String> findAddress(
+      SwitchReport report, Map<String, String> managementAddresses) {
     String interfaceName = config.addressInterface();
     if (interfaceName == null) {
       return Optional.ofNullable(managementAddresses.get(report.name()));
@@ -204,6 +252,10 @@ final class LldpCabling {
   }
 
   private void warnAbout(Interface local, String reason) {
-    warnings.accept("a neighbor of " + local.port().getLabel() + " is left out: " + reason);
+    warnAbout(local.port(), reason);
+  }
+
+  private void warnAbout(Port local, String reason) {
+    warnings.accept("a neighbor of " + local.getLabel() + " is left out: " + reason);
   }
 }

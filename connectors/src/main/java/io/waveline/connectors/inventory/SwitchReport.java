@@ -13,7 +13,8 @@ import tools.jackson.databind.JsonNode;
 /** What one switch says about its interfaces and its LLDP neighbors. */
 record SwitchReport(String name, Map<String, Interface> interfaces, List<Neighbor> neighbors) {
   /** {@code speedGbps} is 0 if unknown. */
-  record Interface(Port port, BigDecimal speedGbps, String macAddress, List<String> addresses) {}
+  record Interface(
+      Port port, BigDecimal speedGbps, String macAddress, List<String> addresses, String vrfName) {}
 
   /**
    * {@code isForwarding} is whether the neighbor has enabled the capability of a bridge or a
@@ -22,10 +23,22 @@ record SwitchReport(String name, Map<String, Interface> interfaces, List<Neighbo
   record Neighbor(
       String localInterface,
       String systemName,
+      String chassisId,
+      String portIdType,
       String portId,
       String portDescription,
       List<String> addresses,
-      boolean isForwarding) {}
+      boolean isForwarding) {
+    /** Unless the port id is a name, lldpd announces the name as the description. */
+    String getPortName() {
+      return portIdType.equals("ifname") || portDescription.isEmpty() ? portId : portDescription;
+    }
+
+    /** Returns whether the port id may be an alias, which can equal the name of another port. */
+    boolean hasPortAlias() {
+      return portIdType.equals("local") || portIdType.equals("ifalias");
+    }
+  }
 
   /** FRR prints ethtool's SPEED_UNKNOWN as an unsigned number. */
   private static final long UNKNOWN_SPEED_MBPS = 0xffff_ffffL;
@@ -111,7 +124,8 @@ record SwitchReport(String name, Map<String, Interface> interfaces, List<Neighbo
             entry
                 .path("ipAddresses")
                 .valueStream()
-                .map(address -> address.path("address").asString(""))));
+                .map(address -> address.path("address").asString(""))),
+        entry.path("vrfName").asString(""));
   }
 
   private static Neighbor parseNeighbor(JsonNode entry) {
@@ -119,6 +133,8 @@ record SwitchReport(String name, Map<String, Interface> interfaces, List<Neighbo
     return new Neighbor(
         entry.path("name").asString(""),
         chassis.at("/name/0/value").asString(""),
+        chassis.at("/id/0/value").asString(""),
+        entry.at("/port/0/id/0/type").asString(""),
         entry.at("/port/0/id/0/value").asString(""),
         entry.at("/port/0/descr/0/value").asString(""),
         Addresses.listRoutable(

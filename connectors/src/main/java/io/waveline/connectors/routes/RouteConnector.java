@@ -3,6 +3,7 @@ package io.waveline.connectors.routes;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Metrics;
 import io.waveline.connectors.ClusterTopology;
+import io.waveline.connectors.TopologySchedule;
 import io.waveline.connectors.routes.feed.FabricFeed;
 import io.waveline.connectors.routes.feed.FeedSettings;
 import io.waveline.connectors.routes.feed.RateLimitedLog;
@@ -18,6 +19,7 @@ import io.waveline.protocol.sender.RouteProgress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ public final class RouteConnector implements AutoCloseable {
   private final RouteSource source;
   private final FabricFeed feed;
   private final RateLimitedLog topologyLog = new RateLimitedLog(RouteConnector.class);
+  private volatile TopologySchedule schedule = new TopologySchedule(0, List.of());
   private @Nullable Topology topology;
   private volatile @Nullable RouteProgress progress;
 
@@ -108,7 +111,12 @@ public final class RouteConnector implements AutoCloseable {
     Optional<RouteBatch> batch;
     do {
       Thread.sleep(BATCH_INTERVAL);
-      batch = loop.computeValue(() -> feed.takeBatch(loop.getConfirmedMs()));
+      batch =
+          loop.computeValue(
+              () -> {
+                applySchedule();
+                return feed.takeBatch(loop.getConfirmedMs());
+              });
     } while (batch.isEmpty());
     return batch.get();
   }
@@ -128,25 +136,33 @@ public final class RouteConnector implements AutoCloseable {
 
   /** Returns whether the cluster has answered with a topology. */
   private boolean refreshTopology() {
-    Topology latest;
     try {
-      latest = clusterTopology.fetchSnapshot().topology();
+      schedule = clusterTopology.fetchSchedule();
     } catch (IOException failure) {
       topologyLog.logWarning("cannot reach the cluster; retrying: " + failure.getMessage());
       return false;
     }
-    if (latest == null) {
+    if (schedule.versions().isEmpty()) {
       topologyLog.logWarning("waiting for a topology; load one with 'waveline connect inventory'");
       return false;
     }
-    if (!latest.equals(topology)) {
-      topology = latest;
-      loop.runTask(() -> feed.setTopology(latest, System.currentTimeMillis()));
-      LOGGER.info("read a topology of {} switches", latest.getSwitchCount());
-      settings.addresses().keySet().stream()
-          .filter(name -> latest.findDevice(name) == Topology.NONE)
-          .forEach(name -> topologyLog.logWarning("addresses: the topology has no switch " + name));
-    }
+    loop.runTask(this::applySchedule);
     return true;
+  }
+
+  /** Runs on the loop, also before each batch, so the watermark never passes a pending change. */
+  private void applySchedule() {
+    TopologySchedule.Version version =
+        schedule.findVersion(System.currentTimeMillis()).orElse(null);
+    if (version == null || version.topology().equals(topology)) {
+      return;
+    }
+    Topology present = version.topology();
+    topology = present;
+    feed.setTopology(present, Math.max(version.fromMs(), loop.getConfirmedMs() + 1));
+    LOGGER.info("read a topology of {} switches", present.getSwitchCount());
+    settings.addresses().keySet().stream()
+        .filter(name -> present.findDevice(name) == Topology.NONE)
+        .forEach(name -> topologyLog.logWarning("addresses: the topology has no switch " + name));
   }
 }

@@ -12,9 +12,13 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LldpSourceTest {
   private static final String CONFIG =
@@ -168,6 +172,159 @@ class LldpSourceTest {
     assertThatThrownBy(() -> readDifference("links: [{set: {speed: 10}}]", false))
         .hasMessageContaining("unknown column 'speed'");
     assertThat(readDifference("", false)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lowersAKnownSpeedOnlyByARule(boolean prune) throws IOException {
+    readDifference("", false);
+    replaceInInterfaces("100000", "25000");
+
+    assertThat(readDifference("", prune)).isEmpty();
+    assertThat(warnings).hasSize(3).allMatch(warning -> warning.contains("keeps speed_gbps 100"));
+    assertThat(readDifference("links: [{match: {a_device: host1}, set: {speed_gbps: 10}}]", prune))
+        .containsExactly("~ link host1:eth0-leaf:swp3: speed_gbps '100' -> '10'");
+    assertThat(readDifference("", prune))
+        .containsExactly("~ link host1:eth0-leaf:swp3: speed_gbps '10' -> '25'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesTheCableOfAMovedHost(boolean hasPortName) throws IOException {
+    readDifference("", false);
+    Path links = directory.resolve("links.csv");
+    Files.writeString(
+        links, Files.readString(links).replace(",eth0,", hasPortName ? ",eth0," : ",,"));
+    writeNeighbors("leaf", SPINE_1, SPINE_2, HOST.replace("swp3", "swp4"));
+
+    assertThat(readDifference("", false))
+        .containsExactly("+ link host1:eth0-leaf:swp4", "- link host1:eth0-leaf:swp3");
+  }
+
+  @Test
+  void keepsTheKnownCableOfAHostPortThatTwoPortsHaveHeard() throws IOException {
+    readDifference("", false);
+    writeNeighbors("leaf", SPINE_1, SPINE_2, HOST, HOST.replace("swp3", "swp4"));
+
+    assertThat(readDifference("", false)).isEmpty();
+    assertThat(warnings).anyMatch(warning -> warning.matches(".*leaf:swp4.*'eth0' of host.*"));
+  }
+
+  @Test
+  void keepsADownCableOfAHostThatGetsAnotherPort() throws IOException {
+    readDifference("", false);
+    writeNeighbors(
+        "leaf", SPINE_1, SPINE_2, formatNeighbor("swp4", "host1", "eth1", "10.0.0.1", false));
+
+    assertThat(readDifference("", false)).containsExactly("+ link host1:eth1-leaf:swp4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other, 10.0.0.2, 0", "other, 10.0.0.1, 2", "same, 10.0.0.2, 2"})
+  void leavesOutDifferentHostsWithOneName(String chassisId, String address, int expectedLinkCount)
+      throws IOException {
+    writeNeighbors(
+        "leaf",
+        SPINE_1,
+        setChassisId(HOST, "same"),
+        setChassisId(formatNeighbor("swp4", "host1", "eth1", address, false), chassisId));
+
+    assertThat(readDifference("", false))
+        .filteredOn(line -> line.startsWith("+ link host1"))
+        .hasSize(expectedLinkCount);
+    assertThat(warnings)
+        .filteredOn(warning -> warning.contains("'host1'"))
+        .hasSize(2 - expectedLinkCount);
+  }
+
+  @Test
+  void leavesOutAnotherSitesSwitchWithTheSameHostName() throws IOException {
+    writeNeighbors(
+        "leaf",
+        setChassisId(
+            formatNeighbor("swp4", "spine.west.test", "swp4", "198.51.100.2", true), "west"),
+        setChassisId(SPINE_1, "east"));
+
+    assertThat(readDifference("", false))
+        .filteredOn(line -> line.startsWith("+ link"))
+        .containsExactly("+ link leaf:swp1-spine:swp1");
+    assertThat(directory.resolve("devices.csv")).content().contains("192.0.2.2");
+    assertThat(warnings).singleElement().asString().contains("leaf:swp4", "spine.west.test");
+  }
+
+  @Test
+  void takesAHostsPortIdIfThatIsAName() throws IOException {
+    writeNeighbors(
+        "leaf", SPINE_1, setPortId(HOST.replace("eth0", "uplink to leaf"), "ifname", "eth0"));
+
+    assertThat(readDifference("", false)).contains("+ link host1:eth0-leaf:swp3");
+  }
+
+  /**
+   * Each cable is the numbers of the leaf's and the spine's port. Aliases are offset from names.
+   */
+  @ParameterizedTest
+  @CsvSource({"12, 1, true", "12, 0, true", "12 21, 0, true", "12 21, 1, false", "11 22, 2, false"})
+  void importsOnlyRealCablesFromPortAliases(String cables, int offset, boolean isResolvable)
+      throws IOException {
+    List<String> pairs = List.of(cables.split(" ", -1));
+    List<String> switches = List.of("leaf", "spine");
+    for (int side : new int[] {0, 1}) {
+      writeNeighbors(
+          switches.get(side),
+          Stream.concat(
+                  Stream.of(HOST.replace("swp3", "swp4")).limit(1 - side),
+                  pairs.stream()
+                      .map(
+                          pair ->
+                              setPortId(
+                                  formatNeighbor(
+                                      "swp" + pair.charAt(side),
+                                      switches.get(1 - side),
+                                      "uplink",
+                                      "192.0.2." + (2 - side),
+                                      true),
+                                  "local",
+                                  "swp" + (pair.charAt(1 - side) - '0' + offset))))
+              .toArray(String[]::new));
+    }
+
+    assertThat(readDifference("", false))
+        .filteredOn(line -> line.startsWith("+ link leaf"))
+        .containsExactlyElementsOf(
+            pairs.stream()
+                .filter(_ -> isResolvable)
+                .map(
+                    pair ->
+                        "+ link leaf:swp%c-spine:swp%c".formatted(pair.charAt(0), pair.charAt(1)))
+                .toList());
+    assertThat(warnings).hasSize(isResolvable ? 0 : 2 * pairs.size());
+  }
+
+  @Test
+  void leavesOutAPortInTheManagementVrfButNotInAnother() throws IOException {
+    replaceInInterfaces("\"swp2\":{", "\"swp2\":{\"vrfName\":\"mgmt\",");
+    replaceInInterfaces("\"swp3\":{", "\"swp3\":{\"vrfName\":\"tenant\",");
+
+    assertThat(readDifference("", false))
+        .contains("+ link host1:eth0-leaf:swp3")
+        .noneMatch(line -> line.contains("swp2"));
+    assertThat(warnings).singleElement().asString().contains("leaf:swp2", "'mgmt'");
+  }
+
+  private void replaceInInterfaces(String text, String replacement) throws IOException {
+    for (String name : List.of("leaf", "spine")) {
+      Path file = directory.resolve(name + ".interfaces");
+      Files.writeString(file, Files.readString(file).replace(text, replacement));
+    }
+  }
+
+  private static String setChassisId(String neighbor, String id) {
+    return neighbor.replace("\"chassis\":[{", "\"chassis\":[{\"id\":[{\"value\":\"" + id + "\"}],");
+  }
+
+  private static String setPortId(String neighbor, String type, String id) {
+    return neighbor.replace("\"mac\"", "\"" + type + "\"").replace("02:00:00:00:00:01", id);
   }
 
   private List<String> readDifference(String rules, boolean prune) throws IOException {

@@ -80,12 +80,14 @@ public final class TopologyEndpoints {
   }
 
   private void sendContent(Context context) {
+    long timeMs = Requests.getTimeMs(context, "from_ms", Command.NEXT_WINDOW);
     Topology topology =
         loadTopology(
             node.query(
                 analyzer -> {
-                  requireTopology(analyzer.getState());
-                  return analyzer.getState().getUpcomingTopologies().lastEntry().getValue();
+                  ClusterState state = analyzer.getState();
+                  requireTopology(state);
+                  return state.getTopologyHash(Math.max(timeMs, state.getNextWindowStartMs()));
                 }));
     // The lock bounds the memory of concurrent requests to one uncompressed encoding.
     synchronized (parserLock) {

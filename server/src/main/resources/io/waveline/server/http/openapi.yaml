@@ -435,7 +435,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/topology/content:
     get:
-      summary: The newest topology, in an internal encoding. `waveline topology export` turns it into CSV files.
+      summary: The topology of the next window or a later one, in an internal encoding. `waveline topology export` turns it into CSV files.
+      parameters: [{$ref: "#/components/parameters/FromMs"}]
       responses:
         "200":
           description: The compressed topology.
