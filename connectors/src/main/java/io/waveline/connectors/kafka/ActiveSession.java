@@ -6,7 +6,6 @@ import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.admission.Refusal;
 import io.waveline.protocol.sender.OutcomeCounts;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +15,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +23,6 @@ import org.slf4j.LoggerFactory;
 final class ActiveSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(ActiveSession.class);
   private static final long PROBE_INTERVAL_MS = 250;
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final long PROBLEM_LOG_INTERVAL_MS = 60_000;
 
   /** A topic has ended, or its producers have stopped, after this many idle timeouts. */
@@ -37,12 +34,13 @@ final class ActiveSession {
   private record PendingPoint(ResumePoint point, long pendingUntilMs) {}
 
   private final KafkaConsumer<?, ?> consumer;
-  private final String topic;
   private final AdmissionSettings settings;
   private final GroupProgress progress;
   private final DatagramForwarder forwarder;
   private final OutcomeCounts counts;
   private final PartitionMerger merger;
+  private final PartitionProber prober;
+  private final String topicId;
   private final List<PendingPoint> pendingPoints = new ArrayList<>();
   private PendingPoint latestPoint;
   private long lastActiveMs = getMonotonicMs();
@@ -55,18 +53,23 @@ final class ActiveSession {
       KafkaConfig config,
       KafkaConsumer<?, ?> consumer,
       GroupProgress progress,
-      Map<Integer, Long> startOffsets,
+      ResumePoint start,
       DatagramForwarder forwarder,
       OutcomeCounts counts) {
     this.consumer = consumer;
     this.progress = progress;
     this.forwarder = forwarder;
     this.counts = counts;
-    topic = config.topic();
     settings = config.resolveAdmissionSettings();
-    merger = new PartitionMerger(startOffsets, settings.reorderToleranceMs());
-    latestPoint =
-        new PendingPoint(forwarder.createResumePoint(startOffsets), forwarder.getPendingUntilMs());
+    merger =
+        new PartitionMerger(
+            start.offsets(),
+            start.releasedUs(),
+            settings.reorderToleranceMs(),
+            PartitionMerger.MAX_BUFFERED_BYTES);
+    prober = new PartitionProber(consumer, merger);
+    topicId = start.topicId();
+    latestPoint = createPoint(start.offsets());
     progress.storePoint(latestPoint.point());
   }
 
@@ -77,11 +80,17 @@ final class ActiveSession {
     }
     boolean isProbeDue = getMonotonicMs() >= nextProbeMs;
     if (isProbeDue) {
-      probeSilentPartitions();
+      prober.probePartitions(getMonotonicMs());
       nextProbeMs = getMonotonicMs() + PROBE_INTERVAL_MS;
     }
     if (forwarder.isReady()) {
-      merger.releaseDatagrams(forwarder::forwardDatagram);
+      int discardedCount = merger.releaseDatagrams(forwarder::forwardDatagram);
+      if (discardedCount > 0) {
+        counts.add(Refusal.Reason.CLOCK_OFFSET.getLabel(), discardedCount, 0);
+        LOGGER.warn(
+            "skipped {} records whose time_received is ahead of the records after them",
+            discardedCount);
+      }
       if (isProbeDue) {
         runPeriodicWork(nextProbeMs - PROBE_INTERVAL_MS);
       }
@@ -121,9 +130,19 @@ final class ActiveSession {
     if (pendingPoints.size() == MAX_PENDING_POINT_COUNT) {
       pendingPoints.removeLast();
     }
-    latestPoint =
-        new PendingPoint(forwarder.createResumePoint(offsets), forwarder.getPendingUntilMs());
+    latestPoint = createPoint(offsets);
     pendingPoints.add(latestPoint);
+  }
+
+  private PendingPoint createPoint(Map<Integer, Long> offsets) {
+    return new PendingPoint(
+        new ResumePoint(
+            offsets,
+            forwarder.saveTemplates(),
+            forwarder.getSenderId(),
+            topicId,
+            merger.getReleasedUs()),
+        forwarder.getPendingUntilMs());
   }
 
   private void storeResolvedPoint() {
@@ -134,31 +153,6 @@ final class ActiveSession {
         pendingPoints.subList(0, index + 1).clear();
         return;
       }
-    }
-  }
-
-  /**
-   * The consumer's own lag is cached, so it would take an unreachable broker for an idle partition.
-   */
-  private void probeSilentPartitions() {
-    List<TopicPartition> silent =
-        merger.takeSilentPartitions().stream()
-            .map(index -> new TopicPartition(topic, index))
-            .toList();
-    try {
-      if (!silent.isEmpty()) {
-        consumer
-            .endOffsets(silent, PROBE_TIMEOUT)
-            .forEach(
-                (partition, endOffset) ->
-                    merger.recordProbe(
-                        partition.partition(),
-                        consumer.position(partition, PROBE_TIMEOUT) >= endOffset,
-                        getMonotonicMs()));
-      }
-    } catch (TimeoutException _) {
-      silent.forEach(
-          partition -> merger.recordProbe(partition.partition(), false, getMonotonicMs()));
     }
   }
 

@@ -136,8 +136,12 @@ final class DatagramForwarder implements AutoCloseable {
     return latestCaptureMs;
   }
 
-  ResumePoint createResumePoint(Map<Integer, Long> offsets) {
-    return new ResumePoint(offsets, admission.saveTemplates(), sender.getSender().getSenderId());
+  byte[] saveTemplates() {
+    return admission.saveTemplates();
+  }
+
+  long getSenderId() {
+    return sender.getSender().getSenderId();
   }
 
   /** Logs the problems since the previous call. */

@@ -32,14 +32,17 @@ final class GroupProgress {
 
   /** Moves the consumer to the point from which nothing is lost, and returns that point. */
   ResumePoint seekToResumePoint() {
-    ResumePoint saved = stateTopic.readLatest().orElse(new ResumePoint(Map.of(), new byte[0], 0));
+    ResumePoint saved = stateTopic.readLatest().orElse(ResumePoint.NONE);
+    String topicId = stateTopic.fetchTopicId(config.topic());
+    boolean isSameTopic = saved.topicId().isEmpty() || saved.topicId().equals(topicId);
     Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(consumer.assignment());
     for (TopicPartition partition : consumer.assignment()) {
       OffsetAndMetadata commit = commits.get(partition);
-      Long savedOffset = saved.offsets().get(partition.partition());
-      if (savedOffset != null && (commit == null || commit.metadata().equals(OWN_METADATA))) {
+      Long savedOffset = isSameTopic ? saved.offsets().get(partition.partition()) : null;
+      boolean isReset = commit != null && !commit.metadata().equals(OWN_METADATA);
+      if (savedOffset != null && !isReset) {
         consumer.seek(partition, savedOffset);
-      } else if (commit != null) {
+      } else if (commit != null && (isSameTopic || isReset)) {
         consumer.seek(partition, commit.offset());
       } else if (saved.offsets().isEmpty() && config.start() != KafkaConfig.Start.EARLIEST) {
         consumer.seekToEnd(List.of(partition));
@@ -47,11 +50,16 @@ final class GroupProgress {
         consumer.seekToBeginning(List.of(partition));
       }
     }
-    return new ResumePoint(
+    Map<Integer, Long> offsets =
         consumer.assignment().stream()
-            .collect(Collectors.toMap(TopicPartition::partition, consumer::position)),
+            .collect(Collectors.toMap(TopicPartition::partition, consumer::position));
+    boolean isContinued = offsets.entrySet().containsAll(saved.offsets().entrySet());
+    return new ResumePoint(
+        offsets,
         saved.templates(),
-        saved.senderId());
+        saved.senderId(),
+        topicId,
+        isContinued ? saved.releasedUs() : 0);
   }
 
   /**

@@ -158,7 +158,7 @@ public final class KafkaConnector implements Closeable {
                   start,
                   counts);
           forwarder = started;
-          session = new ActiveSession(config, consumer, progress, start.offsets(), started, counts);
+          session = new ActiveSession(config, consumer, progress, start, started, counts);
           LOGGER.info("forwarding topic {} from the offsets {}", config.topic(), start.offsets());
         }
       } catch (RetriableException | ClusterClient.UnavailableException failure) {

@@ -1,7 +1,6 @@
 package io.waveline.connectors.kafka;
 
 import io.waveline.flow.Datagram;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,16 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges partitions in the order of capture time. It releases no datagram that is later than the
- * slowest partition's latest one, so lag delays the watermark and makes nothing late.
+ * slowest partition's progress, so lag delays the watermark and makes nothing late.
  */
 final class PartitionMerger {
-  private static final long MAX_BUFFERED_BYTES = 128 << 20;
+  static final long MAX_BUFFERED_BYTES = 128 << 20;
 
   private static final class Partition {
-    final ArrayDeque<Entry> entries = new ArrayDeque<>();
-    long nextOffset;
-    long bufferedBytes;
-    long latestTimeUs = Long.MIN_VALUE;
+    final PartitionBuffer buffer;
 
     /** The monotonic time since which every probe has found it read to its end. */
     long emptySinceMs = Long.MAX_VALUE;
@@ -28,46 +24,60 @@ final class PartitionMerger {
     boolean isIdle;
     boolean hasNewRecords;
 
+    Partition(PartitionBuffer buffer) {
+      this.buffer = buffer;
+    }
+
     void clearIdleness() {
       emptySinceMs = Long.MAX_VALUE;
       isIdle = false;
     }
-
-    long getHeadTimeUs() {
-      return entries.isEmpty() ? Long.MAX_VALUE : entries.getFirst().datagram().captureTimeUs;
-    }
   }
-
-  private record Entry(long offset, Datagram datagram) {}
 
   private final Map<Integer, Partition> partitions = new TreeMap<>();
-  private final long idleTimeoutMs;
+  private final long maxDelayMs;
+  private long releasedUs;
 
-  PartitionMerger(Map<Integer, Long> startOffsets, long idleTimeoutMs) {
-    this.idleTimeoutMs = idleTimeoutMs;
+  /** {@code releasedUs} is the latest capture time before {@code startOffsets}, or 0 if unknown. */
+  PartitionMerger(
+      Map<Integer, Long> startOffsets, long releasedUs, long maxDelayMs, long maxBufferedBytes) {
+    this.releasedUs = releasedUs;
+    this.maxDelayMs = maxDelayMs;
+    long maxBytes = maxBufferedBytes / startOffsets.size();
     startOffsets.forEach(
         (index, offset) ->
-            partitions.computeIfAbsent(index, _ -> new Partition()).nextOffset = offset);
+            partitions.put(index, new Partition(new PartitionBuffer(offset, maxBytes))));
   }
 
-  /** {@code datagram} is null for a record that has been refused. */
+  /**
+   * {@code datagram} is null for a record that has been refused. No other partition waits for one
+   * that has only refused and late records.
+   */
   void addRecord(int partitionIndex, long offset, @Nullable Datagram datagram) {
     Partition partition = getPartition(partitionIndex);
+    if (datagram == null) {
+      partition.buffer.skipRecord(offset);
+      return;
+    }
+    boolean isLate = datagram.captureTimeUs < releasedUs - 1000 * maxDelayMs;
+    partition.buffer.addDatagram(offset, datagram, isLate);
+    if (isLate) {
+      return;
+    }
     // After a stall of the producers, the other partitions are about to resume too.
     if (partition.isIdle && isIdle()) {
       partitions.values().forEach(Partition::clearIdleness);
     }
     partition.clearIdleness();
     partition.hasNewRecords = true;
-    partition.nextOffset = offset + 1;
-    if (datagram != null) {
-      partition.entries.add(new Entry(offset, datagram));
-      partition.bufferedBytes += datagram.data.length;
-      partition.latestTimeUs = Math.max(partition.latestTimeUs, datagram.captureTimeUs);
-    }
   }
 
-  /** Returns the partitions without a record since the previous call. */
+  /** See {@link PartitionBuffer#setReadUntilUs}. */
+  void setReadUntilUs(int partitionIndex, long timeUs) {
+    getPartition(partitionIndex).buffer.setReadUntilUs(timeUs);
+  }
+
+  /** Returns the partitions without a usable record since the previous call. */
   List<Integer> takeSilentPartitions() {
     List<Integer> silent =
         partitions.keySet().stream().filter(index -> !getPartition(index).hasNewRecords).toList();
@@ -83,32 +93,40 @@ final class PartitionMerger {
     Partition partition = getPartition(partitionIndex);
     if (isAtEnd) {
       partition.emptySinceMs = Math.min(partition.emptySinceMs, nowMs);
-      partition.isIdle = nowMs - partition.emptySinceMs >= idleTimeoutMs;
+      partition.isIdle = nowMs - partition.emptySinceMs >= maxDelayMs;
     } else {
       partition.clearIdleness();
     }
   }
 
-  void releaseDatagrams(Consumer<Datagram> output) {
+  /** Returns the number of datagrams that were discarded, because their time is far ahead. */
+  int releaseDatagrams(Consumer<Datagram> output) {
+    int discardedCount = 0;
+    for (Partition partition : partitions.values()) {
+      discardedCount += partition.buffer.resolveOverflow(1000 * maxDelayMs);
+    }
     long limitUs =
         partitions.values().stream()
-            .filter(partition -> !partition.isIdle)
-            .mapToLong(partition -> partition.latestTimeUs)
-            .min()
-            .orElse(Long.MAX_VALUE - 1);
+            .mapToLong(partition -> partition.buffer.getProgressUs(partition.isIdle))
+            .reduce(Long.MAX_VALUE - 1, Math::min);
+    limitUs = Math.max(limitUs, releasedUs);
     for (long timeUs = getHeadTimeUs(); timeUs <= limitUs; timeUs = getHeadTimeUs()) {
+      releasedUs = Math.max(releasedUs, timeUs);
       for (Partition partition : partitions.values()) {
-        while (partition.getHeadTimeUs() <= timeUs) {
-          Datagram datagram = partition.entries.removeFirst().datagram();
-          partition.bufferedBytes -= datagram.data.length;
-          output.accept(datagram);
+        while (partition.buffer.getHeadTimeUs() <= timeUs) {
+          output.accept(partition.buffer.removeHead());
         }
       }
     }
+    return discardedCount;
+  }
+
+  long getReleasedUs() {
+    return releasedUs;
   }
 
   boolean isFull(int partitionIndex) {
-    return getPartition(partitionIndex).bufferedBytes > MAX_BUFFERED_BYTES / partitions.size();
+    return getPartition(partitionIndex).buffer.isFull();
   }
 
   boolean isIdle() {
@@ -119,17 +137,15 @@ final class PartitionMerger {
   Map<Integer, Long> getReleasedOffsets() {
     Map<Integer, Long> offsets = new TreeMap<>();
     partitions.forEach(
-        (index, partition) ->
-            offsets.put(
-                index,
-                partition.entries.isEmpty()
-                    ? partition.nextOffset
-                    : partition.entries.getFirst().offset()));
+        (index, partition) -> offsets.put(index, partition.buffer.findReleasedOffset()));
     return offsets;
   }
 
   private long getHeadTimeUs() {
-    return partitions.values().stream().mapToLong(Partition::getHeadTimeUs).min().orElseThrow();
+    return partitions.values().stream()
+        .mapToLong(partition -> partition.buffer.getHeadTimeUs())
+        .min()
+        .orElseThrow();
   }
 
   private Partition getPartition(int index) {

@@ -7,13 +7,19 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Offsets by partition, before which every record has a final status, and the templates at exactly
- * those offsets.
+ * Offsets by partition, before which every record has a final status, and the templates after the
+ * released datagrams.
  *
  * @param templates empty before the first datagram
  * @param senderId the sender for which the cluster need not wait once a successor has resumed, or 0
+ * @param topicId the id of the topic that the offsets refer to, or empty if unknown
+ * @param releasedUs the latest capture time that was forwarded, or 0 if unknown
  */
-record ResumePoint(Map<Integer, Long> offsets, byte[] templates, long senderId) {
+record ResumePoint(
+    Map<Integer, Long> offsets, byte[] templates, long senderId, String topicId, long releasedUs) {
+  static final ResumePoint NONE = new ResumePoint(Map.of(), new byte[0], 0, "", 0);
+
+  /** Earlier releases wrote and read only the fields up to the sender id. */
   private static final int VERSION = 1;
 
   byte[] encode() {
@@ -26,6 +32,8 @@ record ResumePoint(Map<Integer, Long> offsets, byte[] templates, long senderId) 
                     writer.writeVarLong(entry.getKey()).writeVarLong(entry.getValue()))
             .writeBytes(templates)
             .writeLong(senderId)
+            .writeString(topicId)
+            .writeLong(releasedUs)
             .toByteArray());
   }
 
@@ -37,6 +45,10 @@ record ResumePoint(Map<Integer, Long> offsets, byte[] templates, long senderId) 
     reader
         .readList(_ -> Map.entry(reader.readVarInt(), reader.readVarLong()))
         .forEach(entry -> offsets.put(entry.getKey(), entry.getValue()));
-    return new ResumePoint(offsets, reader.readBytes(), reader.readLong());
+    byte[] templates = reader.readBytes();
+    long senderId = reader.readLong();
+    return reader.getRemaining() == 0
+        ? new ResumePoint(offsets, templates, senderId, "", 0)
+        : new ResumePoint(offsets, templates, senderId, reader.readString(), reader.readLong());
   }
 }

@@ -73,6 +73,16 @@ final class StateTopic implements AutoCloseable {
     return Optional.of(ResumePoint.decode(records.getLast().value()));
   }
 
+  /** Returns the id of topic {@code name}, which changes if the topic is created again. */
+  String fetchTopicId(String name) {
+    try (Admin admin = Admin.create(properties)) {
+      return Objects.requireNonNull(
+              awaitResult(admin.describeTopics(List.of(name)).allTopicNames()).get(name))
+          .topicId()
+          .toString();
+    }
+  }
+
   void writePoint(ResumePoint point) {
     awaitResult(producer.send(new ProducerRecord<>(partition.topic(), 0, KEY, point.encode())));
   }
@@ -102,9 +112,9 @@ final class StateTopic implements AutoCloseable {
     }
   }
 
-  private static void awaitResult(Future<?> result) {
+  private static <T> T awaitResult(Future<T> result) {
     try {
-      result.get();
+      return result.get();
     } catch (ExecutionException failure) {
       throw failure.getCause() instanceof KafkaException cause
           ? cause

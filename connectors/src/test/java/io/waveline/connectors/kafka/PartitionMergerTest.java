@@ -3,13 +3,27 @@ package io.waveline.connectors.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.flow.Datagram;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PartitionMergerTest {
-  private final PartitionMerger merger = new PartitionMerger(Map.of(0, 10L, 1, 20L), 3000);
+  private final PartitionMerger merger =
+      new PartitionMerger(Map.of(0, 10L, 1, 20L), 0, 3000, 1 << 20);
+
+  @BeforeEach
+  void confirmAllTimes() {
+    List.of(0, 1).forEach(partition -> merger.setReadUntilUs(partition, 1_000));
+  }
 
   @Test
   void waitsForALaggingPartitionWithoutALimit() {
@@ -60,6 +74,70 @@ class PartitionMergerTest {
     addRecord(1, 20, 100);
     assertThat(releaseTimes()).hasSize(2);
     assertThat(merger.getReleasedOffsets()).containsEntry(0, 12L);
+  }
+
+  @Test
+  void doesNotWaitForAPartitionWithOnlyRefusedRecords() {
+    addRecord(0, 10, 100);
+    for (int second = 0; second <= 3; second++) {
+      merger.addRecord(1, 20 + second, null);
+      assertThat(merger.takeSilentPartitions()).contains(1);
+      merger.recordProbe(1, true, 1000L * second);
+    }
+
+    assertThat(releaseTimes()).containsExactly(100L);
+  }
+
+  /** The backlog lasts 120 s, and the smaller buffer holds about 10 s of it. */
+  @ParameterizedTest
+  @CsvSource({
+    "30, 0.01, 100000",
+    "30, 0.5, 100000",
+    "30, 0.9, 10000000",
+    "8, 0.5, 100000",
+    "-30, 0.5, 100000",
+    "-30, 0.9, 100000",
+    "-30, 0.5, 10000000",
+    "0, 0.5, 100000",
+    "0, 0.5, 8000"
+  })
+  void inletWithAWrongClockMakesNoOtherDatagramOfABacklogLate(
+      int offsetS, double share, long bufferBytes) {
+    for (int seed = 0; seed < 10; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+      Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
+      for (int index = 0; index < 12_000; index++) {
+        boolean isWrong = random.nextDouble() < share;
+        Datagram datagram = new Datagram();
+        datagram.setPayload(new byte[100], 0, 100);
+        datagram.captureTimeUs = 1_000_000L * (1_000 + index / 100 + (isWrong ? offsetS : 0));
+        topic.get(random.nextInt(2)).add(datagram);
+        if (!isWrong) {
+          expected.add(datagram);
+        }
+      }
+      PartitionMerger backlog =
+          new PartitionMerger(Map.of(0, 0L, 1, 0L), 1_000_000_000, 3000, bufferBytes);
+      long[] latestUs = {0};
+      for (long offset = 0; !expected.isEmpty(); offset++) {
+        assertThat(offset).as("reads with seed %d", seed).isLessThan(100_000);
+        int partition = random.nextInt(2);
+        if (topic.get(partition).isEmpty()) {
+          backlog.setReadUntilUs(partition, 1_120_000_000);
+          backlog.recordProbe(partition, true, offset);
+        } else if (!backlog.isFull(partition)) {
+          backlog.addRecord(partition, offset, topic.get(partition).remove());
+        }
+        backlog.releaseDatagrams(
+            datagram -> {
+              latestUs[0] = Math.max(latestUs[0], datagram.captureTimeUs);
+              if (expected.remove(datagram)) {
+                assertThat(latestUs[0] - datagram.captureTimeUs).isLessThanOrEqualTo(3_000_000);
+              }
+            });
+      }
+    }
   }
 
   private void addRecord(int partition, long offset, long timeUs) {

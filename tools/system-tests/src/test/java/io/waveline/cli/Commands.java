@@ -28,6 +28,11 @@ public final class Commands {
   /** Starts {@code mainClass} in a new JVM with the launcher's options and {@code jvmOptions}. */
   static Process startJvm(List<String> jvmOptions, Class<?> mainClass, String... arguments)
       throws IOException {
+    return prepareJvm(jvmOptions, mainClass, arguments).start();
+  }
+
+  static ProcessBuilder prepareJvm(
+      List<String> jvmOptions, Class<?> mainClass, String... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@../../bin/jvm.options");
@@ -36,7 +41,6 @@ public final class Commands {
     command.addAll(List.of(arguments));
     return new ProcessBuilder(command)
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-        .redirectError(ProcessBuilder.Redirect.INHERIT)
-        .start();
+        .redirectError(ProcessBuilder.Redirect.INHERIT);
   }
 }

@@ -127,19 +127,58 @@ class ConnectKafkaCommandTest {
     }
   }
 
+  @Test
+  void readsARecreatedTopicFromItsBeginning() throws Exception {
+    Path dataset = directory.resolve("dataset");
+    runCommand(0, "simulate", "demo", "--duration", 10, "--set", "events=[]", "--output", dataset);
+    try (KafkaBroker broker = new KafkaBroker(directory);
+        TemporaryCluster cluster = new TemporaryCluster();
+        Admin admin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()))) {
+      Path config =
+          Files.writeString(
+              directory.resolve("kafka.yaml"),
+              "{cluster: '%s', bootstrap_servers: '%s', topic: %s}"
+                  .formatted(cluster.start(1, dataset), broker.getAddress(), TOPIC));
+      // A new group starts at the end, so the first topic's stored offset is 10.
+      for (long expectedOffset : List.of(10L, 0L)) {
+        admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1))).all().get();
+        try (KafkaProducer<byte[], byte[]> producer =
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", broker.getAddress()),
+                new ByteArraySerializer(),
+                new ByteArraySerializer())) {
+          for (int index = 0; index < 10; index++) {
+            producer.send(new ProducerRecord<>(TOPIC, new byte[0])).get();
+          }
+        }
+        Process connector =
+            prepareConnector(config).redirectError(ProcessBuilder.Redirect.PIPE).start();
+        connectors.add(connector);
+        assertThat(
+                connector
+                    .errorReader()
+                    .lines()
+                    .filter(line -> line.contains("forwarding topic"))
+                    .findFirst())
+            .hasValueSatisfying(line -> assertThat(line).endsWith("{0=" + expectedOffset + "}"));
+        connector.destroy();
+        connector.waitFor();
+        admin.deleteTopics(List.of(TOPIC)).all().get();
+      }
+    }
+  }
+
   private static int countMembers(Admin admin) throws Exception {
     return admin.describeConsumerGroups(List.of(GROUP)).all().get().get(GROUP).members().size();
   }
 
   private void startConnector(Path config) throws IOException {
-    connectors.add(
-        Commands.startJvm(
-            List.of("-Xmx512m"),
-            Waveline.class,
-            "connect",
-            "kafka",
-            "--config",
-            config.toString()));
+    connectors.add(prepareConnector(config).start());
+  }
+
+  private static ProcessBuilder prepareConnector(Path config) {
+    return Commands.prepareJvm(
+        List.of("-Xmx512m"), Waveline.class, "connect", "kafka", "--config", config.toString());
   }
 
   /** Produces the datagrams in real time until {@code condition} holds. */
