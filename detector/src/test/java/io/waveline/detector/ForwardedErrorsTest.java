@@ -13,11 +13,14 @@ import io.waveline.window.Maintenance;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Input errors without slow flows, on links that one cut-through spine connects. */
+@Tag("integration")
 class ForwardedErrorsTest {
   private static final String UPLINK = getUplinkId(2, 1);
   private static final int FRAMES_PER_WINDOW = 1_000_000;
@@ -30,6 +33,10 @@ class ForwardedErrorsTest {
   private final int[] errorCounts = new int[topology.getDirectedLinkCount()];
   private final int[] sequences = new int[topology.getSwitchCount()];
   private int spinePollingWindows = 2;
+  private int rackPollingWindows = 2;
+
+  /** The window within their polling interval in which all racks but the first are polled. */
+  private int rackPhase;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 6})
@@ -47,6 +54,33 @@ class ForwardedErrorsTest {
     runWindows(onsetWindow);
     damageFrames(0);
     assertThat(runWindows(16)).containsExactly(UPLINK + " raised");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 3", "6, 1", "6, 3", "6, 5"})
+  void raisesNoAlarmForForwardedErrorsThatAreReportedAfterTheRepair(int spineWindows, int phase) {
+    spinePollingWindows = spineWindows;
+    rackPollingWindows = 6;
+    rackPhase = phase;
+    runWindows(13);
+    damageFrames(0, 1);
+    runWindows(24 + phase);
+    errorRateByDirectedLink.clear();
+    assertThat(runWindows(14))
+        .filteredOn(change -> change.endsWith("raised"))
+        .containsExactly(UPLINK + " raised");
+  }
+
+  @Test
+  void raisesNoAlarmWhenLikeErrorsEndOnTheLinksOfASwitchWithoutCounters() {
+    spinePollingWindows = NEVER;
+    rackPollingWindows = 6;
+    rackPhase = 1;
+    runWindows(14);
+    damageFrames(0, 1);
+    runWindows(24);
+    errorRateByDirectedLink.clear();
+    assertThat(runWindows(14)).isEmpty();
   }
 
   @Test
@@ -108,7 +142,7 @@ class ForwardedErrorsTest {
     }
   }
 
-  /** Racks are polled in every second window. Returns all alarm changes. */
+  /** Returns all alarm changes. */
   private List<String> runWindows(int windowCount) {
     for (int remaining = windowCount; remaining > 0; remaining--) {
       int window = fabric.verdicts.size();
@@ -116,8 +150,9 @@ class ForwardedErrorsTest {
           (link, rate) -> errorCounts[link] += (int) (rate * FRAMES_PER_WINDOW));
       for (int port = 0; port < topology.getDirectedLinkCount(); port++) {
         int device = topology.getSourceDevice(port);
-        int period = topology.getTier(device) == 1 ? 2 : spinePollingWindows;
-        if (!topology.isHost(device) && period != NEVER && window % period == 0) {
+        int period = topology.getTier(device) == 1 ? rackPollingWindows : spinePollingWindows;
+        int phase = (topology.getTier(device) == 1 && device != 0) ? rackPhase : 0;
+        if (!topology.isHost(device) && period != NEVER && window % period == phase) {
           fabric.extraMessages.add(createSample(port, window));
         }
       }

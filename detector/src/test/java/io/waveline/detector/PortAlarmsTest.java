@@ -7,12 +7,16 @@ import io.waveline.common.IpAddress;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
+import io.waveline.window.verdict.Symptom;
+import io.waveline.window.verdict.Verdict;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Alarms from the counters of a rack's 40 Gbit/s uplink port, which is polled every 20 s. */
 @Tag("integration")
@@ -112,6 +116,31 @@ class PortAlarmsTest {
     speedBps /= 2;
     fabric.isGenerated = flow -> fabric.extraMessages.isEmpty() || !flow.crosses(UPLINK);
     assertThat(pollPort(4, 0)).containsExactly(RAISED);
+  }
+
+  /** The host's port is back at full speed 15 s before its next sample. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresTheStandbySpeedOfAHostThatHasRebooted(boolean isSlowAfterBoot) {
+    int hostIfindex = 3;
+    speedBps = 10_000_000_000L;
+    for (int sample = 0; sample < 5; sample++) {
+      octetCount += 1_000_000_000;
+      sendSamples(IntStream.of(hostIfindex));
+    }
+    long bootMs = fabric.getWindowStartMs() + 25_000;
+    speedBps = 100_000_000;
+    fabric.isGenerated = flow -> !flow.hasHost(2) || fabric.getWindowStartMs() >= bootMs;
+    impairment = TestFabric.delayFlows(2, flow -> isSlowAfterBoot && flow.hasHost(2));
+    for (int sample = 0; sample < 2; sample++) {
+      octetCount += 10_000;
+      sendSamples(IntStream.of(hostIfindex));
+    }
+    fabric.runWindows(2, impairment);
+
+    assertThat(fabric.verdicts)
+        .flatMap(Verdict::alarmChanges)
+        .noneMatch(change -> change.symptom() == Symptom.REDUCED_RATE);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.waveline.detector.ports.PortTraffic;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The switch port of a 10 Gbit/s host link, whose 32-bit counters are about to wrap. */
@@ -36,25 +37,8 @@ class PortCountersTest {
     timeMs += 20_000;
     octets += 1_000_000_000;
     packets += 1_000_000;
-    int exporter = topology.getTargetDevice(2 * LINK);
-    FlowMessageWriter message =
-        new FlowMessageWriter().start(topology.getDevice(exporter).address(), 0, 0, timeMs);
-    message.addCounters(
-        new InterfaceCounters(
-            topology.getTargetIfindex(2 * LINK),
-            ++sequence,
-            speedBps,
-            status,
-            octets,
-            packets,
-            0,
-            errors,
-            octets,
-            packets,
-            discards,
-            InterfaceCounters.UNAVAILABLE));
     PortCollector collector = new PortCollector(topology);
-    collector.addMessage(message.finish(), exporter);
+    addSample(collector, topology, 2 * LINK + 1);
     BinaryWriter writer = new BinaryWriter();
     collector.createSummary(isCandidate ? new int[] {LINK} : new int[0]).writeTo(writer);
     monitor.writeTo(writer);
@@ -66,6 +50,27 @@ class PortCountersTest {
     return monitor.describeLink(LINK, topology, 0);
   }
 
+  private void addSample(PortCollector collector, Topology inventory, int port) {
+    int exporter = inventory.getSourceDevice(port);
+    FlowMessageWriter message =
+        new FlowMessageWriter().start(TestFabric.getExporterAddress(exporter), 0, 0, timeMs);
+    message.addCounters(
+        new InterfaceCounters(
+            inventory.getSourceIfindex(port),
+            ++sequence,
+            speedBps,
+            status,
+            octets,
+            packets,
+            0,
+            errors,
+            octets,
+            packets,
+            discards,
+            InterfaceCounters.UNAVAILABLE));
+    collector.addMessage(message.finish(), exporter);
+  }
+
   @Test
   void errorsLastOnceTheyGrowInTwoIntervals() {
     assertThat(pollPort()).isEqualTo(LinkPorts.UNKNOWN);
@@ -75,6 +80,29 @@ class PortCountersTest {
     assertThat(pollPort().lastingErrors().orElseThrow().computeErrorRate())
         .isCloseTo(0.01, withinPercentage(2));
     assertThat(pollPort().lastingErrors()).isEmpty();
+  }
+
+  @Test
+  void membersOfABundleDoNotExplainEachOthersErrors() {
+    Topology bundles = new RedundantFabric(1).createTopology();
+    List<Integer> members = List.of(bundles.findLink("t0-s0-0"), bundles.findLink("t0-s0-1"));
+    for (int poll = 1; poll <= 4; poll++) {
+      timeMs += 20_000;
+      octets += 1_000_000_000;
+      packets += 1_000_000;
+      PortCollector collector = new PortCollector(bundles);
+      for (int port = 0; port < bundles.getDirectedLinkCount(); port++) {
+        errors = members.contains(port >> 1) ? 10_000 * (poll - 1) : 0;
+        speedBps = (long) (1e9 * bundles.getSpeedGbps(port >> 1));
+        if (!bundles.isHost(bundles.getSourceDevice(port))) {
+          addSample(collector, bundles, port);
+        }
+      }
+      monitor.advanceWindow(
+          collector.createSummary(new int[0]), bundles, _ -> false, _ -> true, _ -> false, timeMs);
+    }
+    assertThat(members)
+        .allMatch(link -> monitor.describeLink(link, bundles, 0).lastingErrors().isPresent());
   }
 
   @Test

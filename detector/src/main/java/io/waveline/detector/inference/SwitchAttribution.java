@@ -37,6 +37,9 @@ final class SwitchAttribution {
   /** A port's interval only overlaps a loss, so this share of the loss rate counts as all of it. */
   private static final double MIN_DISCARDED_SHARE = 0.2;
 
+  /** A port is idle below this share of its usual load, or of its speed if that is lower. */
+  private static final double MIN_ACTIVE_LOAD_SHARE = 0.1;
+
   private final Assessment assessment;
   private final SwitchEvidence switches;
   private final Observation observation;
@@ -87,17 +90,18 @@ final class SwitchAttribution {
                 describeDirection(errors.directedLink())));
   }
 
-  /** A host that is off or booting may keep its port up at a lower speed. */
+  /**
+   * A host that is off or booting may keep its port up at a lower speed, and its samples outlast
+   * its return. The speed must therefore have been measured while the link's flows ran.
+   */
   private Optional<Conclusion> concludeFromSpeed() {
-    boolean hasSlowTraffic =
-        assessment.attribution().isPresent()
-            && !assessment.hasObjection(Category.SILENT_HOST)
-            && !hasSymptom(Symptom.BLACKHOLE);
     return ports
         .reducedSpeed()
         .filter(
             speed ->
-                hasSlowTraffic || (ports.isSpeedConfirmed() && hasUsualFlowsSince(speed.sinceMs())))
+                hasTrafficAtSpeed(speed)
+                    ? (hasSlowTraffic() || hasUsualFlowsSince(speed.sinceMs()))
+                    : (hasSlowTraffic() && hadSlowFlowsAt(speed.sinceMs())))
         .map(
             speed ->
                 createPortFault(
@@ -156,6 +160,32 @@ final class SwitchAttribution {
   private boolean addsEvidence(Conclusion conclusion) {
     return flowConclusion.kind() != Kind.LINK_FAULT
         && (conclusion.kind() == Kind.LINK_FAULT || !ports.isDown());
+  }
+
+  private boolean hasSlowTraffic() {
+    return assessment.attribution().isPresent()
+        && !assessment.hasObjection(Category.SILENT_HOST)
+        && !hasSymptom(Symptom.BLACKHOLE);
+  }
+
+  /** The fitted flows exclude the host's longest interruption, unlike the episode's onset. */
+  private boolean hadSlowFlowsAt(long timeMs) {
+    return assessment.attribution().stream()
+        .flatMapToLong(result -> result.fault().findOnsetMs().stream())
+        .anyMatch(onsetMs -> onsetMs <= timeMs);
+  }
+
+  /** Only the input counts, since a switch also sends to a host that is off. */
+  private boolean hasTrafficAtSpeed(LinkPorts.ReducedSpeed speed) {
+    double speedGbps = observation.capacities().getSpeedGbps(candidate.getLink());
+    return ports.reducedSpeedInputs().stream()
+        .anyMatch(
+            input ->
+                input.computeUtilization(speedGbps)
+                    >= MIN_ACTIVE_LOAD_SHARE
+                        * Math.min(
+                            speed.speedGbps() / speedGbps,
+                            observation.capacities().getUsualUtilization(input.directedLink())));
   }
 
   private boolean hasUsualFlowsSince(long timeMs) {

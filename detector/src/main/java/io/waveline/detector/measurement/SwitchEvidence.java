@@ -54,7 +54,7 @@ public final class SwitchEvidence {
   private static final long MAX_RESUMPTION_MS = 20_000;
 
   private static final Section DEFICITS = new Section("packet_deficits", 1);
-  private static final Section PORTS = new Section("port_counters", 5);
+  private static final Section PORTS = new Section("port_counters", 6);
 
   private static final Section LOADS = new Section("lossy_link_loads", 1);
 

@@ -1,6 +1,7 @@
 package io.waveline.detector.ports;
 
 import io.waveline.fabric.Topology;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -30,11 +31,13 @@ final class ForwardedErrors {
 
   private final Topology topology;
   private final Samples samples;
+  private final RecentErrors recentErrors;
   private final long nowMs;
 
-  ForwardedErrors(Topology topology, Samples samples, long nowMs) {
+  ForwardedErrors(Topology topology, Samples samples, RecentErrors recentErrors, long nowMs) {
     this.topology = topology;
     this.samples = samples;
+    this.recentErrors = recentErrors;
     this.nowMs = nowMs;
   }
 
@@ -47,7 +50,12 @@ final class ForwardedErrors {
     double errorsPerMs = 0;
     double maxErrorRate = 0;
     boolean hasUnobservedInput = false;
-    for (int port : listOtherPorts(errors.directedLink()).toArray()) {
+    for (int port : listUpstreamPorts(errors.directedLink())) {
+      double portErrorsPerMs = 0;
+      for (RecentErrors.Level level : recentErrors.listLevels(port, errors.fromMs())) {
+        portErrorsPerMs = Math.max(portErrorsPerMs, level.errorsPerMs());
+        maxErrorRate = Math.max(maxErrorRate, level.errorRate());
+      }
       Optional<PortTraffic> input = samples.findInput(port);
       Optional<Long> sampleMs =
           input
@@ -61,9 +69,11 @@ final class ForwardedErrors {
       } else if (input.isPresent()) {
         // All errors of the interval may be in its part after the onset.
         double coveredShare = input.get().computeShareSince(sinceMs);
-        errorsPerMs += input.get().computeErrorsPerMs() / coveredShare;
+        portErrorsPerMs =
+            Math.max(portErrorsPerMs, input.get().computeErrorsPerMs() / coveredShare);
         maxErrorRate = Math.max(maxErrorRate, input.get().computeErrorRate() / coveredShare);
       }
+      errorsPerMs += portErrorsPerMs;
     }
     return (errors.computeErrorsPerMs() <= INTERVAL_TOLERANCE * errorsPerMs
             && errors.computeErrorRate() <= INTERVAL_TOLERANCE * maxErrorRate)
@@ -73,9 +83,16 @@ final class ForwardedErrors {
   /** Without a switch's own counters, the links that leave it are the control group. */
   private boolean hasLikeErrorsOnOtherOutput(PortTraffic errors) {
     return listOtherPorts(errors.directedLink())
-        .mapToObj(port -> samples.findInput(port ^ 1))
-        .flatMap(Optional::stream)
-        .anyMatch(other -> MAX_SPREAD * other.computeErrorRate() >= errors.computeErrorRate());
+        .mapToObj(port -> recentErrors.listLevels(port ^ 1, errors.fromMs()))
+        .flatMap(List::stream)
+        .anyMatch(other -> MAX_SPREAD * other.errorRate() >= errors.computeErrorRate());
+  }
+
+  /** A switch does not return a frame to the device that sent it, as over a bundle's member. */
+  private int[] listUpstreamPorts(int directedLink) {
+    return listOtherPorts(directedLink)
+        .filter(port -> topology.getTargetDevice(port) != topology.getTargetDevice(directedLink))
+        .toArray();
   }
 
   /**

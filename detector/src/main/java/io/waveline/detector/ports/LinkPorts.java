@@ -7,7 +7,7 @@ import java.util.Optional;
  * What the recent counter samples of a link's ports show.
  *
  * @param reducedSpeed the speed of a port that once had the inventory's and now has less
- * @param isSpeedConfirmed whether two consecutive samples have {@code reducedSpeed}
+ * @param reducedSpeedInputs what each port received between two samples with a reduced speed
  * @param traffic for each direction of the link: the latest interval of the sending port, then that
  *     of the receiving port, as far as they are known
  * @param usualUtilizations for each direction: the ports' long-term mean, or 0 if unknown
@@ -21,7 +21,7 @@ public record LinkPorts(
     long latestSampleMs,
     boolean isDown,
     Optional<ReducedSpeed> reducedSpeed,
-    boolean isSpeedConfirmed,
+    List<PortTraffic> reducedSpeedInputs,
     List<List<PortTraffic>> traffic,
     List<Double> usualUtilizations,
     Optional<PortTraffic> lastingErrors,
@@ -32,7 +32,7 @@ public record LinkPorts(
           0,
           false,
           Optional.empty(),
-          false,
+          List.of(),
           List.of(List.of(), List.of()),
           List.of(0.0, 0.0),
           Optional.empty(),

@@ -48,6 +48,7 @@ public final class PortMonitor {
 
   private final Map<Integer, TrackedPort> trackedPorts = new TreeMap<>();
 
+  private final RecentErrors recentErrors = new RecentErrors();
   private final StatedSpeeds statedSpeeds = new StatedSpeeds();
   private UsualLoads usualLoads = new UsualLoads(0);
 
@@ -137,7 +138,9 @@ public final class PortMonitor {
       } else {
         trackedPorts.remove(port);
       }
+      findInput(port).ifPresent(recentErrors::addInterval);
     }
+    recentErrors.removeExpiredLevels(endMs);
     if (fullSpeedReadings.length == 0 && !summary.fullSpeedPorts.isEmpty()) {
       allocatePorts(topology.getDirectedLinkCount());
     }
@@ -232,6 +235,7 @@ public final class PortMonitor {
     moved.errorCounts.putAll(TopologyChange.mapKeys(errorCounts, change::mapDirectedLink));
     TopologyChange.mapKeys(trackedPorts, change::mapDirectedLink)
         .forEach((port, tracked) -> moved.trackedPorts.put(port, tracked.withPort(port)));
+    moved.recentErrors.copyLevels(recentErrors, change);
     moved.statedSpeeds.copySpeeds(statedSpeeds, change);
     return moved;
   }
@@ -309,7 +313,10 @@ public final class PortMonitor {
             .min(Comparator.comparingLong(TrackedPort::speedSinceMs))
             .map(
                 end -> new LinkPorts.ReducedSpeed(end.latest().getSpeedGbps(), end.speedSinceMs())),
-        slowEnds.stream().anyMatch(TrackedPort::isSpeedRepeated),
+        slowEnds.stream()
+            .filter(TrackedPort::isSpeedRepeated)
+            .flatMap(end -> end.computeTraffic(false).stream())
+            .toList(),
         List.of(listTraffic(2 * link), listTraffic(2 * link + 1)),
         List.of(usualLoads.getUtilization(2 * link), usualLoads.getUtilization(2 * link + 1)),
         ends.stream()
@@ -332,14 +339,18 @@ public final class PortMonitor {
     return end.findLastingErrors()
         .filter(
             errors ->
-                !new ForwardedErrors(topology, new PortSamples(), nowMs)
+                !new ForwardedErrors(topology, new PortSamples(), recentErrors, nowMs)
                     .mayBeForwarded(errors, end.errorsSinceMs()));
+  }
+
+  private Optional<PortTraffic> findInput(int port) {
+    return Optional.ofNullable(trackedPorts.get(port)).flatMap(end -> end.computeTraffic(false));
   }
 
   private final class PortSamples implements ForwardedErrors.Samples {
     @Override
     public Optional<PortTraffic> findInput(int port) {
-      return Optional.ofNullable(trackedPorts.get(port)).flatMap(end -> end.computeTraffic(false));
+      return PortMonitor.this.findInput(port);
     }
 
     @Override
@@ -380,6 +391,7 @@ public final class PortMonitor {
     usualLoads.writeTo(writer);
     statedSpeeds.writeTo(writer);
     writer.writeVarLong(nowMs);
+    recentErrors.writeTo(writer);
   }
 
   public static PortMonitor readFrom(BinaryReader reader, int version) {
@@ -400,6 +412,9 @@ public final class PortMonitor {
       monitor.statedSpeeds.readSpeeds(reader);
     }
     monitor.nowMs = version > 4 ? reader.readVarLong() : 0;
+    if (version > 5) {
+      monitor.recentErrors.readLevels(reader);
+    }
     return monitor;
   }
 }

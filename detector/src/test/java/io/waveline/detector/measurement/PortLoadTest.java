@@ -45,7 +45,7 @@ class PortLoadTest {
             INTERVAL_MS,
             /* isDown= */ false,
             Optional.empty(),
-            /* isSpeedConfirmed= */ false,
+            /* reducedSpeedInputs= */ List.of(),
             List.of(List.of(createTraffic(0, utilization)), List.of(createTraffic(1, 0.1))),
             List.of(0.0, 0.0),
             Optional.empty(),
