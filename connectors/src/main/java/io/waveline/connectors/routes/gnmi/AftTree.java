@@ -15,6 +15,9 @@ import java.util.function.Predicate;
 
 /** Mirrors the OpenConfig state of one network instance, and keeps a table equal to it. */
 final class AftTree {
+  /** An entry exists while it has this leaf, even without a group. Its value is not kept. */
+  private static final List<String> PREFIX = List.of("state", "prefix");
+
   private static final List<String> GROUP_ID = List.of("state", "next-hop-group");
   private static final List<String> GROUP_INSTANCE =
       List.of("state", "next-hop-group-network-instance");
@@ -43,7 +46,7 @@ final class AftTree {
   AftTree(ForwardingTable table, String networkInstance) {
     this.table = table;
     this.networkInstance = networkInstance;
-    Predicate<List<String>> isRouteLeaf = Set.of(GROUP_ID, GROUP_INSTANCE)::contains;
+    Predicate<List<String>> isRouteLeaf = Set.of(PREFIX, GROUP_ID, GROUP_INSTANCE)::contains;
     ipv4Routes =
         new KeyedList<>(
             createPath("ipv4-unicast", "ipv4-entry"), AftTree::parsePrefix, isRouteLeaf);
@@ -66,7 +69,8 @@ final class AftTree {
   }
 
   void putLeaf(List<String> path, String value) {
-    lists.forEach(list -> list.putLeaf(path, value));
+    String keptValue = !path.isEmpty() && path.getLast().equals(PREFIX.getLast()) ? "" : value;
+    lists.forEach(list -> list.putLeaf(path, keptValue));
   }
 
   void deleteSubtree(List<String> path) {

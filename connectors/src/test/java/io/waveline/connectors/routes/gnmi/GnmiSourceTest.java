@@ -116,6 +116,22 @@ final class GnmiSourceTest {
     feed.waitForRoutes(Map.of());
   }
 
+  @Test
+  void entryThatLosesOnlyItsGroupIsUnknownUntilItsPrefixIsDeleted() throws Exception {
+    Subscriber subscriber = synchronizeRoutes(startPlaintext());
+    subscriber.sendNotification(
+        createLeaves(AFT_PATH, ROUTE + "/state/prefix 10.1.0.0/16")
+            .addDelete(parsePath("ipv6-unicast")));
+
+    subscriber.sendNotification(
+        createLeaves(AFT_PATH).addDelete(parsePath(ROUTE + "/state/next-hop-group")));
+    feed.waitForRoutes(Map.of("10.1.0.0/16", "unknown"));
+
+    subscriber.sendNotification(
+        createLeaves(AFT_PATH).addDelete(parsePath(ROUTE + "/state/prefix")));
+    feed.waitForRoutes(Map.of());
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
