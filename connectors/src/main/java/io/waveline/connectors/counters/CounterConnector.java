@@ -62,7 +62,7 @@ public final class CounterConnector implements AutoCloseable {
     clusterTopology = new ClusterTopology(client);
     List<Endpoint> seeds = client.discoverSeeds().endpoints();
     runtime = new SystemRuntime("counters", 1, client.getCredentials());
-    sender = new CounterSender(runtime, seeds, clock, counts);
+    sender = new CounterSender(runtime, client, seeds, clock, counts);
   }
 
   /**

@@ -4,7 +4,9 @@ import io.waveline.connectors.OutcomeCounter;
 import io.waveline.connectors.counters.CounterPoller.DeviceSample;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
+import io.waveline.protocol.client.ClusterClient;
 import io.waveline.protocol.sender.OutcomeCounts;
+import io.waveline.protocol.sender.SeedRefresher;
 import io.waveline.protocol.sender.Sender;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.EventLoop;
@@ -22,13 +24,18 @@ final class CounterSender implements AutoCloseable {
 
   private final EventLoop loop;
   private final Sender sender;
+  private final SeedRefresher seedRefresher;
   private final InstantSource clock;
   private final OutcomeCounts counts;
   private final FlowMessageWriter writer = new FlowMessageWriter();
   private boolean isFlushScheduled;
 
   CounterSender(
-      SystemRuntime runtime, List<Endpoint> seeds, InstantSource clock, OutcomeCounts counts) {
+      SystemRuntime runtime,
+      ClusterClient client,
+      List<Endpoint> seeds,
+      InstantSource clock,
+      OutcomeCounts counts) {
     this.clock = clock;
     this.counts = counts;
     loop = runtime.getLoop();
@@ -44,6 +51,7 @@ final class CounterSender implements AutoCloseable {
                 loop)
             .join();
     loop.execute(sender::setInputOptional);
+    seedRefresher = SeedRefresher.watchCommits(client, loop, sender);
   }
 
   /**
@@ -89,6 +97,7 @@ final class CounterSender implements AutoCloseable {
 
   @Override
   public void close() {
+    seedRefresher.close();
     loop.execute(sender::close);
   }
 }

@@ -12,11 +12,14 @@ import io.waveline.flow.admission.AdmissionSink;
 import io.waveline.flow.admission.ProblemSummary;
 import io.waveline.flow.admission.Refusal;
 import io.waveline.protocol.Frame;
+import io.waveline.protocol.client.ClusterClient;
 import io.waveline.protocol.sender.BlockingSender;
 import io.waveline.protocol.sender.OutcomeCounts;
+import io.waveline.protocol.sender.SeedRefresher;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.EventLoop;
 import io.waveline.runtime.system.SystemRuntime;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +40,7 @@ final class DatagramForwarder implements AutoCloseable {
   private final AdmissionSettings settings;
   private final Admission admission;
   private final BlockingSender sender;
+  private final SeedRefresher seedRefresher;
   private final OutcomeCounts counts;
   private ProblemSummary problems = new ProblemSummary();
   private volatile @Nullable Map<IpAddress, Long> fromMsByExporter;
@@ -46,10 +50,12 @@ final class DatagramForwarder implements AutoCloseable {
 
   DatagramForwarder(
       SystemRuntime runtime,
-      List<Endpoint> seeds,
+      ClusterClient client,
       AdmissionSettings settings,
       ResumePoint start,
-      OutcomeCounts counts) {
+      OutcomeCounts counts)
+      throws IOException {
+    List<Endpoint> seeds = client.discoverSeeds().endpoints();
     this.settings = settings;
     this.counts = counts;
     loop = runtime.getLoop();
@@ -77,6 +83,7 @@ final class DatagramForwarder implements AutoCloseable {
           }
           sender.getSender().advanceWatermark(Frame.NO_TIME);
         });
+    seedRefresher = SeedRefresher.watchCommits(client, loop, sender.getSender());
   }
 
   /** Returns whether the cluster has listed its switches, which must precede the first datagram. */
@@ -153,6 +160,7 @@ final class DatagramForwarder implements AutoCloseable {
   /** Any thread may call it. A blocked call then throws a {@link CancellationException}. */
   @Override
   public void close() {
+    seedRefresher.close();
     sender.close();
   }
 

@@ -152,11 +152,7 @@ public final class KafkaConnector implements Closeable {
           ResumePoint start = progress.seekToResumePoint();
           DatagramForwarder started =
               new DatagramForwarder(
-                  runtime,
-                  client.discoverSeeds().endpoints(),
-                  config.resolveAdmissionSettings(),
-                  start,
-                  counts);
+                  runtime, client, config.resolveAdmissionSettings(), start, counts);
           forwarder = started;
           session = new ActiveSession(config, consumer, progress, start, started, counts);
           LOGGER.info("forwarding topic {} from the offsets {}", config.topic(), start.offsets());

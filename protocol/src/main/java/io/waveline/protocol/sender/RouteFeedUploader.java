@@ -5,7 +5,6 @@ import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.protocol.Frame;
 import io.waveline.protocol.client.ClusterClient;
-import io.waveline.protocol.client.ClusterSeeds;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.EventLoop;
 import io.waveline.runtime.system.SystemRuntime;
@@ -16,14 +15,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Streams a route feed through a {@link Sender}, which fails over between all members. */
 public final class RouteFeedUploader implements SenderListener {
-  private static final long DISCOVERY_DELAY_MS = 10_000;
   private static final long PROGRESS_INTERVAL_MS = 100;
-  private static final Logger LOGGER = LoggerFactory.getLogger(RouteFeedUploader.class);
 
   private final CompletableFuture<Long> result = new CompletableFuture<>();
 
@@ -72,12 +67,13 @@ public final class RouteFeedUploader implements SenderListener {
               .uncaughtExceptionHandler(
                   (_, failure) -> uploader.result.completeExceptionally(failure))
               .start(() -> uploader.readFeed(batches, loop, sender));
-      Thread discoveryThread =
-          Thread.ofPlatform()
-              .daemon()
-              .name("route-discovery")
-              .start(() -> followMembers(cluster, loop, sender));
-      try {
+      try (SeedRefresher _ =
+          new SeedRefresher(
+              cluster,
+              loop,
+              sender,
+              SeedRefresher.STALL_TIMEOUT_MS / 2,
+              () -> sender.getRouteProgress().waitMs() >= SeedRefresher.STALL_TIMEOUT_MS)) {
         return uploader.result.get();
       } catch (ExecutionException failure) {
         throw failure.getCause() instanceof IOException cause
@@ -85,7 +81,6 @@ public final class RouteFeedUploader implements SenderListener {
             : new IOException(failure.getCause());
       } finally {
         thread.interrupt();
-        discoveryThread.interrupt();
       }
     }
   }
@@ -101,32 +96,6 @@ public final class RouteFeedUploader implements SenderListener {
 
   @Override
   public void onBatchRefused(MessageBatch batch, String reason) {}
-
-  /** The sender learns new members from the known ones, so it needs this only if all have moved. */
-  private static void followMembers(ClusterClient cluster, EventLoop loop, Sender sender) {
-    Semaphore stalls = new Semaphore(0);
-    loop.execute(
-        () ->
-            loop.scheduleRepeating(
-                DISCOVERY_DELAY_MS / 2,
-                () -> {
-                  if (sender.getRouteProgress().waitMs() >= DISCOVERY_DELAY_MS) {
-                    stalls.release();
-                  }
-                }));
-    while (true) {
-      try {
-        stalls.drainPermits();
-        stalls.acquire();
-        ClusterSeeds seeds = cluster.discoverSeeds();
-        loop.execute(() -> sender.setCluster(seeds));
-      } catch (IOException | InvalidInputException failure) {
-        LOGGER.warn("cannot list the cluster's nodes; retrying: {}", failure.getMessage());
-      } catch (InterruptedException _) {
-        return;
-      }
-    }
-  }
 
   private void readFeed(BatchSource batches, EventLoop loop, Sender sender) {
     try {

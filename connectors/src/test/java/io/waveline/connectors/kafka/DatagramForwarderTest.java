@@ -1,0 +1,33 @@
+package io.waveline.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.protocol.client.MovedCluster;
+import io.waveline.protocol.sender.OutcomeCounts;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+@Tag("integration")
+class DatagramForwarderTest {
+  @Test
+  void findsTheClusterAtItsNewAddress() throws Exception {
+    try (MovedCluster cluster = new MovedCluster();
+        DatagramForwarder forwarder =
+            new DatagramForwarder(
+                cluster.runtime,
+                cluster.client,
+                AdmissionSettings.DEFAULTS,
+                ResumePoint.NONE,
+                new OutcomeCounts())) {
+      while (cluster.runtime.call(cluster.model::listHeartbeats).isEmpty()) {
+        Thread.sleep(50);
+      }
+
+      assertThat(cluster.runtime.call(cluster.model::listHeartbeats))
+          .allMatch(heartbeat -> heartbeat.senderId() == forwarder.getSenderId());
+    }
+  }
+}
