@@ -188,6 +188,17 @@ class WrongInputsTest {
   }
 
   @Test
+  void blamesNoSiblingForAnUplinkOfARackWithoutRoutes() {
+    fabric.runWindows(12, HEALTHY).runWindows(6, WrongInputsTest::stallUpwardFlow);
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+
+    fabric.setRackRoutesStated(2, false);
+    fabric.runWindows(12, WrongInputsTest::stallUpwardFlow);
+
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @Test
   void blamesAFailingRackSwitchAlthoughTheFeedLacksAPath() {
     withdrawSpineRoutes()
         .runWindows(

@@ -7,16 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.fabric.forwarding.CompactedFeed;
+import io.waveline.fabric.forwarding.HistoryExport;
 import io.waveline.fabric.forwarding.RegionSet;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
+import io.waveline.fabric.routes.RouteFeedWriter;
 import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.fabric.tracing.FlowBatch;
 import io.waveline.fabric.tracing.TraceStatus;
 import io.waveline.fabric.tracing.Tracer;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,6 +60,20 @@ final class UnknownRoutesTest {
     assertThat(tracer.traceFlow(LeafSpine.createKey(1).reverse(), 3_000, 3_000).status())
         .as("a flow that t1 only delivers")
         .isEqualTo(traced);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void reportedUplinkDoesNotTraceAFlowOverASwitchThatNobodyHasStated(EcmpHash hash) {
+    fabric = new LeafSpine(hash);
+    history = new RoutingHistory();
+    commitBatch(createTables(0).filterUpdates(update -> !update.deviceName().equals("t1")));
+    FlowBatch batch = new FlowBatch();
+    batch.pinLink(batch.add(LeafSpine.createKey(1), 1_000, 2_000), fabric.getUpwardLink("t1-s1"));
+
+    new Tracer(getView(0, 9_000)).trace(batch);
+
+    assertThat(batch.getDataPaths().getStatus(0)).isEqualTo(TraceStatus.UNTRACEABLE);
   }
 
   @Test
@@ -128,6 +145,22 @@ final class UnknownRoutesTest {
   }
 
   @Test
+  void exportedRouteOverARemovedCableIsUnknown() throws IOException {
+    commitBatch(
+        RouteBatch.of(
+            List.of(new RouteUpdate(2_000, "t1", RACK_ROUTE.prefix(), new int[] {11, 99})), 3_000));
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    try (RouteFeedWriter writer = new RouteFeedWriter(lines)) {
+      HistoryExport.writeFeed(history, fabric.topology, writer);
+    }
+
+    history = new RoutingHistory();
+    commitLines(lines.toString(UTF_8));
+
+    assertThat(List.of(traceAt(1_999), traceAt(2_000))).containsExactly(EXACT, AMBIGUOUS);
+  }
+
+  @Test
   void routesAreKnownAgainWhenAnExpiredFeedReturns() {
     history.setFeedExpired(RegionSet.ofFeed(List.of()), 0, /* isExpired= */ true);
     commitBatch(RouteBatch.of(List.of(), 5_000));
@@ -187,6 +220,20 @@ final class UnknownRoutesTest {
 
     assertThat(traceAt(3_000)).isEqualTo(replacesTables ? AMBIGUOUS : EXACT);
     assertThat(getView(0, 9_000).isRouted(fabric.getUpwardLink("t1-s2"))).isEqualTo(replacesTables);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreAndTheSameTablesNeedNoMoreMemory(boolean replacesTables) {
+    commitBatch(RouteBatch.of(List.of(), 2_000));
+    history.markRestored();
+    CompactedFeed feed = new CompactedFeed(replacesTables);
+    feed.addBatch(createTables(5_000));
+    RouteBatch takeover = feed.createTakeover(2_000);
+
+    assertThat(history.estimateGrowthBytes(takeover)).isZero();
+    commitBatch(takeover);
+    assertThat(history.countReplacedRoutes()).isZero();
   }
 
   private void restoreWithRackRoute() {

@@ -1,7 +1,10 @@
 package io.waveline.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
@@ -34,6 +37,22 @@ class RouteApiTest {
     assertResponse("", route, 400, "time_ms 5 for 0.0.0.0/0: next hop 77 is not the ifindex");
     assertResponse("", "{\"time_ms\":5,\"region\":\"x\",\"unknown\":true}", 400, "has region 'x'");
     assertResponse("", "{\"time_ms\":5,\"device\":\"s0\",\"snapshot\":\"begin\"}", 400, "inside");
+  }
+
+  @Test
+  void answersAClientThatWritesALargeInvalidBodyBeforeItReads() throws Exception {
+    byte[] body = ("{\"time_ms\":\"x\"}\n" + WATERMARK.repeat(1_000_000)).getBytes(UTF_8);
+    String header =
+        "POST /api/v1/routes HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n"
+            .formatted(body.length);
+
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0))) {
+      socket.getOutputStream().write(header.getBytes(UTF_8));
+      socket.getOutputStream().write(body);
+
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+          .isEqualTo("HTTP/1.1 400");
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.waveline.cluster.state;
 
 import io.waveline.common.ContentHash;
 import io.waveline.consensus.Membership;
+import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.runtime.EventLoop;
 import io.waveline.storage.blob.BlobStore;
 import java.util.List;
@@ -19,6 +20,10 @@ public final class Compactor {
   private static final int MAX_UNSEALED_WINDOW_COUNT = 4 * ClusterState.RECENT_WINDOW_COUNT;
 
   private static final long CHECK_PERIOD_MS = 1_000;
+
+  /** In the time of the published windows. */
+  private static final long TRIM_CHECK_PERIOD_MS = 60_000;
+
   private static final long OVERSIZE_RETRY_DELAY_MS = 3_600_000;
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
@@ -28,6 +33,7 @@ public final class Compactor {
   private final RoutingReplica routing;
   private boolean sealing;
   private boolean compactingRoutes;
+  private long trimCheckWindowMs = ClusterState.NO_WINDOW;
 
   private Compactor(
       EventLoop loop, Membership membership, StateLog stateLog, RoutingReplica routing) {
@@ -56,6 +62,27 @@ public final class Compactor {
     if (!compactingRoutes && isOverLimit(state.getRoutes().getEntries())) {
       compactingRoutes = true;
       routing.encodeSnapshot(this::proposeSnapshot);
+    } else if (!compactingRoutes
+        && state.getNextWindowStartMs() > trimCheckWindowMs + TRIM_CHECK_PERIOD_MS) {
+      compactingRoutes = true;
+      trimCheckWindowMs = state.getNextWindowStartMs();
+      routing.checkTrimming(this::trimRoutes);
+    }
+  }
+
+  /** Only a compaction releases old changes, and they may fill the limit while the log is short. */
+  private void trimRoutes(boolean needsTrimming) {
+    if (!needsTrimming) {
+      compactingRoutes = false;
+    } else if (!stateLog.getState().getRoutes().getEntries().isEmpty()) {
+      routing.encodeSnapshot(this::proposeSnapshot);
+    } else {
+      // A snapshot is accepted only if it replaces an entry, so a batch without effect precedes it.
+      RoutePayload emptyBatch =
+          new RoutePayload.Inline(RouteBatch.of(List.of(), RouteLog.NO_WATERMARK).encode());
+      stateLog.propose(
+          new Command.AppendRoutes(RouteLog.NO_WATERMARK, emptyBatch, List.of(), List.of()),
+          _ -> routing.encodeSnapshot(this::proposeSnapshot));
     }
   }
 

@@ -191,6 +191,26 @@ public final class RoutingReplica {
     startNextJob();
   }
 
+  /** Tells {@code callback} whether a compaction would trim the history to the lookback. */
+  void checkTrimming(Consumer<Boolean> callback) {
+    pendingCopies.add(
+        () -> {
+          long retainedFromMs = state.getRoutes().getRetainedFromMs();
+          pendingCopies.removeFirst();
+          runJob(
+              () -> {
+                history.discardBefore(retainedFromMs);
+                return needsTrimming();
+              },
+              callback);
+        });
+    startNextJob();
+  }
+
+  private boolean needsTrimming() {
+    return history.countReplacedRoutes() > MAX_UNTRIMMED_CHANGE_COUNT;
+  }
+
   private boolean isObsolete(ContextRequest request) {
     return request.attempt() < state.getAttempt()
         || (request.attempt() == state.getAttempt() && state.isAttemptFenced())
@@ -225,8 +245,12 @@ public final class RoutingReplica {
     } else if (capacity.isCheckDue()) {
       RouteCapacity.Check check = capacity.removeCheck();
       long watermarkMs = appliedWatermarkMs;
+      long retainedFromMs = routes.getRetainedFromMs();
       runJob(
-          () -> RouteCapacity.measureSizes(history, watermarkMs, check),
+          () -> {
+            history.discardBefore(retainedFromMs);
+            return RouteCapacity.measureSizes(history, watermarkMs, check);
+          },
           sizes -> capacity.finishCheck(check, sizes));
     } else if (snapshotCallback != null) {
       createSnapshot(snapshotCallback);
@@ -373,7 +397,7 @@ public final class RoutingReplica {
     runJob(
         () -> {
           history.advanceWatermark(watermarkMs);
-          boolean isTrimmed = history.countReplacedRoutes() > MAX_UNTRIMMED_CHANGE_COUNT;
+          boolean isTrimmed = needsTrimming();
           byte[] bytes = Compression.compress(history.encode());
           return new EncodedSnapshot(
               bytes,

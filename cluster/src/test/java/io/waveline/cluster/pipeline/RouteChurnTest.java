@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
+import io.waveline.common.IpAddress;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
@@ -13,8 +14,11 @@ import io.waveline.window.AnalysisSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A flapping uplink changes routes of every rack twice a second. */
 @Tag("integration")
@@ -54,6 +58,37 @@ final class RouteChurnTest {
     assertThat(List.of(cluster.verifyWindow(0, 359), cluster.verifyWindow(0, 361)))
         .extracting(Verification::status)
         .containsOnly(Verification.Status.MATCH);
+  }
+
+  /** With 33 batches, the route log is empty after their compaction. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 33})
+  void oldChangesAreReleasedWithoutAFurtherBatch(int batchCount) throws IOException {
+    cluster.getMachine(0).jumpWallClock(86_400_000);
+    Random random = new Random(1);
+    List<Prefix> prefixes =
+        random
+            .ints(16_000)
+            .mapToObj(bits -> Prefix.containing(IpAddress.ofIpv4(bits), 32))
+            .toList();
+    for (int index = 0; index < batchCount; index++) {
+      long timeMs = getWindowStartMs(index - 2_000);
+      int[] nextHops = {1 + index % 2};
+      List<RouteUpdate> updates =
+          prefixes.stream()
+              .map(prefix -> new RouteUpdate(timeMs, "spine", prefix, nextHops))
+              .toList();
+      writes.submitRoutes(0, RouteBatch.of(updates, timeMs), /* isFutureDataset= */ false);
+    }
+    cluster.simulation.runFor(5_000);
+    writes.submitRoutes(
+        0, RouteBatch.of(List.of(), getWindowStartMs(3)), /* isFutureDataset= */ false);
+
+    sender.sendWindows(0, 2);
+    cluster.waitUntil(sender::isResolved);
+    cluster.simulation.runFor(5_000);
+
+    assertThat(TestBackups.loadRoutes(cluster).countReplacedRoutes()).isZero();
   }
 
   private void publishWindows(int firstWindow, int endWindow) {

@@ -138,7 +138,7 @@ final class TracedRecords {
     if (topology.hasCableChoices()) {
       reportCables(flowCount);
     }
-    tracer.trace(batch);
+    tracer.traceRoundTrips(batch);
     if (topology.hasMultihomedHosts()) {
       readHostHops(flowCount);
     }

@@ -103,6 +103,10 @@ public final class GroupTimeline {
     return changesWithin(fromMs, toMs) ? null : getMemberSet(topology, findVersion(fromMs));
   }
 
+  public boolean lacksRouteThroughout(long fromMs, long toMs) {
+    return getGroup(fromMs).length == 0 && !changesWithin(fromMs, toMs);
+  }
+
   /** Returns whether the route is unknown at some time of the span. */
   public boolean isUnknownWithin(long fromMs, long toMs) {
     return containsLink(AMBIGUOUS, fromMs, toMs);

@@ -2,8 +2,10 @@ package io.waveline.fabric.forwarding;
 
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory.RouteSlot;
+import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteFeedWriter;
 import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.fabric.routes.RouteValidator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,10 +22,12 @@ public final class HistoryExport {
   }
 
   private final SortedMap<Long, List<Lines>> linesByTimeMs = new TreeMap<>();
+  private final RouteValidator validator;
   private final long fromMs;
   private final long toMs;
 
-  private HistoryExport(RoutingHistory history) {
+  private HistoryExport(RoutingHistory history, Topology topology) {
+    validator = new RouteValidator(topology);
     fromMs = Math.max(0, history.getRetainedFromMs());
     toMs = history.getWatermarkMs();
   }
@@ -31,7 +35,7 @@ public final class HistoryExport {
   /** Writes the routes of the switches of {@code topology}, dated when they took effect. */
   public static void writeFeed(RoutingHistory history, Topology topology, RouteFeedWriter writer)
       throws IOException {
-    HistoryExport export = new HistoryExport(history);
+    HistoryExport export = new HistoryExport(history, topology);
     if (export.toMs < export.fromMs) {
       return;
     }
@@ -74,8 +78,8 @@ public final class HistoryExport {
     linesByTimeMs.computeIfAbsent(timeMs, _ -> new ArrayList<>()).add(lines);
   }
 
-  private static void writeState(
-      RouteSlot slot, long timeMs, boolean isUnknown, RouteFeedWriter writer) throws IOException {
+  private void writeState(RouteSlot slot, long timeMs, boolean isUnknown, RouteFeedWriter writer)
+      throws IOException {
     DeviceRoutes table = slot.routes.sliceRoutes(timeMs, timeMs);
     writer.writeSnapshot(
         timeMs,
@@ -89,9 +93,8 @@ public final class HistoryExport {
     }
   }
 
-  private static RouteUpdate createUpdate(
-      RouteSlot slot, DeviceRoutes routes, int row, long timeMs) {
-    return new RouteUpdate(
-        timeMs, slot.deviceName, routes.prefixes[row], routes.nextHops[row].ifindexes);
+  private RouteUpdate createUpdate(RouteSlot slot, DeviceRoutes routes, int row, long timeMs) {
+    NextHops nextHops = validator.restrictToLinks(slot.deviceName, routes.nextHops[row]);
+    return new RouteUpdate(timeMs, slot.deviceName, routes.prefixes[row], nextHops.ifindexes);
   }
 }

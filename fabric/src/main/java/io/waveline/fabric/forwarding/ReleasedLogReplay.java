@@ -2,7 +2,6 @@ package io.waveline.fabric.forwarding;
 
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.forwarding.RoutingHistory.RouteSlot;
-import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteBatch;
 import java.util.HashMap;
 import java.util.List;
@@ -17,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class ReleasedLogReplay {
   private final StatedRoutes stated;
 
-  /** The routes before the latest restore, while no batch has followed it. */
-  private final Map<RouteSlot, DeviceHistory> routesBeforeRestore = new HashMap<>();
+  /** The devices of the latest restore, while no batch has followed it. */
+  private List<RouteSlot> restoredSlots = List.of();
 
   /** Null unless the release of version 2 has restored the routes. */
   @Nullable FullTableDetector tableDetector;
@@ -27,34 +26,27 @@ final class ReleasedLogReplay {
     this.stated = stated;
   }
 
-  /** Must precede the restore's changes of {@code slots}. */
   void recordRestore(List<RouteSlot> slots) {
-    slots.forEach(slot -> routesBeforeRestore.putIfAbsent(slot, slot.routes));
+    restoredSlots = slots;
   }
 
   /** Returns what the present rules must apply in place of {@code batch}. */
   RouteBatch convertBatch(RouteBatch batch) {
     int version = batch.getFormat().version();
-    if (version == 2 && !routesBeforeRestore.isEmpty()) {
-      routesBeforeRestore.forEach(this::keepRoutesKnown);
+    if (version == 2 && !restoredSlots.isEmpty()) {
+      restoredSlots.forEach(this::keepRoutesKnown);
       tableDetector = new FullTableDetector();
     }
-    routesBeforeRestore.clear();
+    restoredSlots = List.of();
     if (version == 2 && tableDetector != null) {
       tableDetector.replaceRestoredTables(batch, stated);
     }
     return version == 1 ? removeOvertakenUpdates(batch) : batch;
   }
 
-  private void keepRoutesKnown(RouteSlot slot, DeviceHistory routes) {
-    slot.routes = routes;
+  private void keepRoutesKnown(RouteSlot slot) {
     slot.unknownSpans = TimeSpans.EMPTY;
-    DeviceRoutes latest = routes.sliceRoutes(Long.MAX_VALUE, Long.MAX_VALUE);
-    Map<Prefix, NextHops> table = new HashMap<>();
-    for (int row = 0; row < latest.size(); row++) {
-      table.put(latest.prefixes[row], latest.nextHops[row]);
-    }
-    stated.getTable(slot.deviceName).putStaleEntries(table);
+    stated.getTable(slot.deviceName).cancelReset();
   }
 
   /**

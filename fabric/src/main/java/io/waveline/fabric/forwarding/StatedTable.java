@@ -83,7 +83,9 @@ final class StatedTable {
     long statedTimeMs = columns.getStatedTimeMs(row);
     switch (columns.getKind(row)) {
       case ROUTE -> {
-        isReset = false;
+        if (isReset) {
+          markEntriesUnknown(timeMs, changes);
+        }
         applyRoute(
             columns.prefixes.get(row),
             new Entry(statedTimeMs, columns.nextHops.get(row), batchWatermarkMs),
@@ -97,7 +99,7 @@ final class StatedTable {
         }
       }
       case ORDER_VERIFIED -> isOrderVerified |= statedTimeMs == snapshotTimeMs;
-      case RESET -> resetEntries(timeMs, changes);
+      case RESET -> resetEntries();
       case SWEEP -> removeEntries(entry -> entry.statedTimeMs() == STALE_TIME_MS, timeMs, changes);
       case UNKNOWN_REGION, RESET_REGION, RESET_FEED ->
           throw new IllegalArgumentException("a region has no table");
@@ -187,10 +189,9 @@ final class StatedTable {
         .toList();
   }
 
-  /** Ends a reset, with {@code routes} known but not stated since. */
-  void putStaleEntries(Map<Prefix, NextHops> routes) {
+  /** Ends a reset, and leaves the entries known but not stated since. */
+  void cancelReset() {
     isReset = false;
-    routes.forEach((prefix, nextHops) -> putEntry(prefix, new Entry(STALE_TIME_MS, nextHops)));
   }
 
   void confirmStaleEntries() {
@@ -315,7 +316,8 @@ final class StatedTable {
     }
   }
 
-  private void resetEntries(long timeMs, DeviceChanges changes) {
+  /** The whole device is unknown now, so its routes need no further version. */
+  private void resetEntries() {
     snapshotTimeMs = NO_TIME;
     unknownTimeMs = NO_TIME;
     discardedBeforeMs = NO_TIME;
@@ -323,14 +325,24 @@ final class StatedTable {
     isReset = true;
     isOrderVerified = false;
     Map<NextHops, Entry> staleEntries = new HashMap<>();
-    for (Prefix prefix : List.copyOf(entries.keySet())) {
-      Entry stale =
-          staleEntries.computeIfAbsent(
-              getEntry(prefix).nextHops(),
-              nextHops -> new Entry(STALE_TIME_MS, nextHops.toUnknown()));
-      entries.put(prefix, stale);
-      changes.addRoute(prefix, timeMs, stale.nextHops());
-    }
+    entries.replaceAll(
+        (_, entry) ->
+            staleEntries.computeIfAbsent(
+                entry.nextHops(), nextHops -> new Entry(STALE_TIME_MS, nextHops)));
+  }
+
+  /** Ends a reset. An entry that is stated again at the same time leaves no change. */
+  private void markEntriesUnknown(long timeMs, DeviceChanges changes) {
+    isReset = false;
+    Map<Entry, Entry> unknownEntries = new HashMap<>();
+    entries.replaceAll(
+        (prefix, entry) -> {
+          Entry unknown =
+              unknownEntries.computeIfAbsent(
+                  entry, _ -> new Entry(entry.statedTimeMs(), entry.nextHops().toUnknown()));
+          changes.addRoute(prefix, timeMs, unknown.nextHops());
+          return unknown;
+        });
   }
 
   private void removeEntries(Predicate<Entry> isRemoved, long timeMs, DeviceChanges changes) {

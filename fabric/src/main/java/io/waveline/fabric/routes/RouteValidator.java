@@ -67,6 +67,17 @@ public final class RouteValidator {
     return Optional.empty();
   }
 
+  /**
+   * Returns {@code nextHops} if all are links of the switch {@code deviceName}, and otherwise an
+   * unknown route with those that are.
+   */
+  public NextHops restrictToLinks(String deviceName, NextHops nextHops) {
+    int device = topology.findDevice(deviceName);
+    int[] members = nextHops.listMembers();
+    int[] links = Arrays.stream(members).filter(member -> isLink(device, member)).toArray();
+    return links.length == members.length ? nextHops : new NextHops(links).toUnknown();
+  }
+
   private Defect classifyNextHops(int device, RouteUpdate update) {
     if (Arrays.stream(update.nextHops()).anyMatch(member -> isLink(device, member))) {
       return Defect.SOME_NEXT_HOPS_UNKNOWN;

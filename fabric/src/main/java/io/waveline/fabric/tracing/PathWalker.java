@@ -106,7 +106,8 @@ final class PathWalker {
     return frontiers != null && frontiers.changeView(nextView) ? frontiers : null;
   }
 
-  void walkPaths(FlowBatch batch, boolean isAck) {
+  /** With {@code needsDataPath}, the ACKs of an untraceable flow are untraceable too. */
+  void walkPaths(FlowBatch batch, boolean isAck, boolean needsDataPath) {
     if (frontiers != null && frontiers.isFull()) {
       frontiers = null;
     }
@@ -118,7 +119,7 @@ final class PathWalker {
     readDestinations(batch.size(), destinations);
     readPinnedSwitches(batch, isAck);
     markEarlyFlows(batch);
-    int activeCount = startPaths(batch, paths, isAck);
+    int activeCount = startPaths(batch, paths, isAck, needsDataPath);
     readActiveFlows(activeCount);
     for (int hopIndex = 1; activeCount > 0 && hopIndex < END_HOP_INDEX; hopIndex++) {
       FlatTables flatTables = getFlatTables();
@@ -194,7 +195,7 @@ final class PathWalker {
     hasEarlyFlow = bits != 0;
   }
 
-  private int startPaths(FlowBatch batch, PathColumns paths, boolean isAck) {
+  private int startPaths(FlowBatch batch, PathColumns paths, boolean isAck, boolean needsDataPath) {
     AddressColumns sources = batch.getSources(isAck);
     AddressColumns destinations = batch.getSources(!isAck);
     int flowCount = batch.size();
@@ -204,7 +205,8 @@ final class PathWalker {
     for (int flow = 0; flow < flowCount; flow++) {
       paths.setHop(flow, 0, topology.getUplink(sources.hosts[flow]));
       if ((sources.hosts[flow] | destinations.hosts[flow]) < 0
-          || !view.coversSpan(batch.fromTimesMs[flow], batch.toTimesMs[flow])) {
+          || !view.coversSpan(batch.fromTimesMs[flow], batch.toTimesMs[flow])
+          || (needsDataPath && batch.getDataPaths().getStatus(flow) == TraceStatus.UNTRACEABLE)) {
         exceptions[untraceableCount++] = flow;
         continue;
       }
@@ -644,6 +646,9 @@ final class PathWalker {
     if (link == GroupTimeline.AMBIGUOUS || timeline.isUnknownWithin(fromMs, toMs)) {
       return createStep(GroupTimeline.AMBIGUOUS, false);
     }
+    if (timeline.lacksRouteThroughout(fromMs, toMs)) {
+      return createStep(Topology.NONE, false);
+    }
     batch.isContradicted[flow] |= !timeline.containsLink(batch.pinnedLinks[flow], fromMs, toMs);
     return createStep(
         batch.pinnedLinks[flow], link == UNPREDICTED && timeline.changesWithin(fromMs, toMs));
@@ -667,7 +672,10 @@ final class PathWalker {
                 fromMs,
                 toMs)
             : timeline.selectLink(statedTables.computeHash(device, keys, flow), fromMs, toMs);
-    if (pinnedSwitches[flow] == device && link != GroupTimeline.AMBIGUOUS) {
+    // A record reports its last egress link. Without a route, no change would show earlier ones.
+    if (pinnedSwitches[flow] == device
+        && link != GroupTimeline.AMBIGUOUS
+        && !timeline.lacksRouteThroughout(fromMs, toMs)) {
       batch.isContradicted[flow] |= link != batch.pinnedLinks[flow];
       link = batch.pinnedLinks[flow];
     }

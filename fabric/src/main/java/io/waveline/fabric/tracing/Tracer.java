@@ -46,10 +46,22 @@ public final class Tracer {
 
   /** Looks up the hosts and traces the data and ACK paths of every flow in {@code batch}. */
   public void trace(FlowBatch batch) {
+    walkPaths(batch, /* needsDataPath= */ false);
+  }
+
+  /**
+   * Like {@link #trace}, but the ACKs of an untraceable flow are untraceable too, so that a fault
+   * on its data path cannot count against the links of its ACK path.
+   */
+  public void traceRoundTrips(FlowBatch batch) {
+    walkPaths(batch, /* needsDataPath= */ true);
+  }
+
+  private void walkPaths(FlowBatch batch, boolean needsDataPath) {
     view.getForwarding().classes().resolveHosts(batch.size(), batch.sources);
     view.getForwarding().classes().resolveHosts(batch.size(), batch.destinations);
-    walker.walkPaths(batch, /* isAck= */ false);
-    walker.walkPaths(batch, /* isAck= */ true);
+    walker.walkPaths(batch, /* isAck= */ false, /* needsDataPath= */ false);
+    walker.walkPaths(batch, /* isAck= */ true, needsDataPath);
   }
 
   /**

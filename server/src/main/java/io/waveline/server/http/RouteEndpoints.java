@@ -75,7 +75,7 @@ final class RouteEndpoints {
       throws IOException {
     try {
       return reader.readRequest(reservation::addBytes);
-    } catch (UploadBudget.ExceededException failure) {
+    } catch (UploadBudget.ExceededException | InvalidInputException failure) {
       // Most clients read no response before they have sent the whole body.
       reservation.close();
       body.transferTo(OutputStream.nullOutputStream());
