@@ -114,7 +114,7 @@ final class OutageEstimate {
     double resumeVolume = getVolume.applyAsDouble(resumeSecond);
     double records =
         model.hasDivisibleSeconds()
-            ? resumeVolume - (double) observation.recordsBySecond[resumeSecond]
+            ? resumeVolume - observation.getEmittedRecords(resumeSecond)
             : 0;
     for (int second = 0; second < resumeSecond; second++) {
       records += getVolume.applyAsDouble(second) * model.getAssumedActivity(windowSecond + second);

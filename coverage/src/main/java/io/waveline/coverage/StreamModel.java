@@ -20,8 +20,11 @@ final class StreamModel {
 
   private static final int MAX_REORDER_SECONDS = 5;
 
-  /** Gaps of an irregular stream up to this size may be messages that a load balancer diverted. */
-  private static final int MAX_BALANCED_GAP_MESSAGES = 8;
+  /**
+   * Gaps of an irregular stream up to this size may be heavy loss, or messages that a load balancer
+   * diverted. Numbers that count bytes have larger steps.
+   */
+  private static final int MAX_BALANCED_GAP_MESSAGES = 24;
 
   /** Bounds the gaps of a stream whose deliveries say nothing about its rate. */
   private static final double MAX_RECORDS_PER_SECOND = 50_000;
