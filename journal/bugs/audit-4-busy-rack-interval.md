@@ -6,13 +6,14 @@ Found by an independent model reviewing the history of the tests.
 
 **Cause.** Beside packet sampling, a doubt began only below half of the median load. See [the earlier attempt](understated-busy-rack.md).
 
-**Fix.** If the peers' records hold at most two full packets, their sampling misses most flows, and a far shorter interval would give many more records. A rack
-with at most 1.5 times their records is then doubted at any possible load.
+**Fix.** If a fifth of the records have one packet, at the rack and at its peers, their sampling misses many flows, and a far shorter interval would give more
+records. A rack with at most 1.5 times the peers' records is then doubted at any possible load.
 
-**Rejected.** Dropping the condition on the load would doubt correct racks beside peers whose interval is short enough to see every flow. Beside such peers the
-two situations have equal counts, and a busy rack is still not doubted.
+**Failed.** The mean size of the peers' records passed the unit test but not the simulated capture, where a few large flows raise it to 10 kB. Dropping the
+condition on the load would doubt correct racks beside peers that see every flow. Beside such peers the two situations have equal counts, and a busy rack is
+still not doubted.
 
 **Test.** `IntervalCheckTest.doubtsARackWithElephantsFromTheFirstWindow`, with its restored row.
 
-**Cost.** A correct rack that samples at least eight times as often as its peers, and has only a few large flows, has an unknown load until `sampling_verified`
-is set.
+**Cost.** A correct rack that samples at least eight times as often as its peers, and has few flows but a usual load, has an unknown load until
+`sampling_verified` is set.

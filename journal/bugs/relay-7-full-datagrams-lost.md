@@ -13,7 +13,8 @@ of the samples, and the unmeasured rest follows the ratio of the whole window. N
 Adding the missed samples to the drops would count what the partner relay delivered. Sequence numbers for each port in the checkpoint would be exact, but need
 an entry for every port of the fabric. The first version measured from an agent's second sample on; with 48 ports and 95% loss, only ports that recurred early
 were measured, and 2 of 400 random scenarios had complete windows at 0.88. It now waits for four samples for each port. Taking a port's
-share from its latest interval alone was unbiased but noisy, and gave 0.940 at a true 0.971 in one scenario; the share is now a moving mean.
+share from its latest interval alone was noisy, so the share is now a moving mean. The same test showed that a template inside an outage made the rest of its second count
+twice, as a gap and as a forecast, which gave 0.940 at a true 0.971.
 
 **Undecidable.** NetFlow v9 numbers only its datagrams. A lost one of 30 records and a lost one of 2 leave equal inputs.
 

@@ -11,7 +11,8 @@ too large to be loss.
 run uses its leading gap.
 
 The signed sum alone fixed IPFIX. The property test then found the same mistake in NetFlow v9, where a step of 2 equals the size of a quarter of the small
-messages: 7 of 400 scenarios.
+messages: 7 of 400 scenarios. It also found a stream that lost 90% at random from its start, whose mean gap exceeded the limit
+of 8 messages; the limit is now 24.
 
 **Test.** `TrueCoverageTest`, with `ALTERNATE`.
 

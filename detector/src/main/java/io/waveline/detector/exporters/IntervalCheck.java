@@ -33,13 +33,10 @@ final class IntervalCheck {
   /** Beside packet sampling, a doubt begins only below this multiple of the median load. */
   private static final double MAX_UNDERSTATED_OCTET_RATIO = 0.5;
 
-  /**
-   * Records of at most two full packets show that most flows are missed, so that a shorter interval
-   * would give many more records.
-   */
-  private static final double MAX_SPARSE_RECORD_OCTETS = 3_000;
+  /** This share of records with one packet shows that a shorter interval would find more flows. */
+  private static final double MIN_SINGLE_PACKET_SHARE = 0.2;
 
-  /** Beside such peers, a doubt also begins below this multiple of their records, at any load. */
+  /** A rack with that share is doubted at any load, below this multiple of such peers' records. */
   private static final double MAX_SPARSE_RECORD_RATIO = 1.5;
 
   /** An existing correction is kept until the figures are this factor inside the limits. */
@@ -58,6 +55,13 @@ final class IntervalCheck {
       double interval,
       Traffic present,
       Traffic usual) {
+    /** Returns whether its packet sampling misses many flows. */
+    boolean isSparse() {
+      return samplesPackets
+          && (double) model.counts[ExporterCounts.OUTBOUND_SINGLE_PACKETS]
+              >= MIN_SINGLE_PACKET_SHARE * (double) model.counts[ExporterCounts.OUTBOUND_RECORDS];
+    }
+
     boolean isSampled() {
       return interval >= 2;
     }
@@ -109,9 +113,7 @@ final class IntervalCheck {
     double presentFlowRate = computeMedian(peers, rack -> rack.present.flowRate);
     double peerUtilization = computeMedian(peers, rack -> rack.usual.utilization);
     double usualFlowRate = computeMedian(peers, rack -> rack.usual.flowRate);
-    boolean arePeersSparse =
-        computeMedian(peers, rack -> rack.usual.utilization / rack.usual.flowRate)
-            <= MAX_SPARSE_RECORD_OCTETS;
+    boolean arePeersSparse = computeMedian(peers, rack -> rack.isSparse() ? 1 : 0) == 1;
     for (Rack rack : racks) {
       double intervalRatio = rack.interval / interval;
       double octetRatio = rack.usual.utilization / peerUtilization;
@@ -222,7 +224,7 @@ final class IntervalCheck {
     return (rack.samplesPackets || !rack.isSampled())
         && (rack.model.intervalFactor > 1
             || ratios.octets <= MAX_UNDERSTATED_OCTET_RATIO
-            || (rack.samplesPackets
+            || (rack.isSparse()
                 && ratios.arePeersSparse
                 && ratios.flows <= MAX_SPARSE_RECORD_RATIO * ratios.interval))
         && rack.usual.utilization / ratios.interval <= margin * MAX_UTILIZATION;

@@ -97,7 +97,10 @@ public final class ExporterCounts {
   /** A bit for the duration, modulo 64 s, of each record of {@link #RANDOM_SLICE}'s flow. */
   public static final int RANDOM_SLICE_DURATIONS = 34;
 
-  public static final int COLUMN_COUNT = 35;
+  /** Those of {@link #OUTBOUND_RECORDS} that have one packet. */
+  public static final int OUTBOUND_SINGLE_PACKETS = 35;
+
+  public static final int COLUMN_COUNT = 36;
 
   /** The required active timeout of 10 s, and the time that a cache scan may add. */
   public static final int MAX_CONFORMING_SECONDS = 13;

@@ -248,10 +248,12 @@ final class MeteringPoints {
     long packedCounts = 0;
     long octets = 0;
     long intervals = 0;
+    long singlePacketCount = 0;
     for (int row = firstRow; row < endRow; row++) {
       packedCounts += countWords[row];
       octets += outboundOctets[row];
       intervals += traits.samplingIntervals[row] & -outboundCounts[row];
+      singlePacketCount += columns.packets[row] == 1 ? outboundCounts[row] : 0;
     }
     long descendingCount = DESCENDING.unpackValue(packedCounts);
     counts[0] += endRow - firstRow - descendingCount;
@@ -260,6 +262,7 @@ final class MeteringPoints {
     counts[ExporterCounts.OWN_RESPONSES] += RESPONSES.unpackValue(packedCounts);
     counts[ExporterCounts.OUTBOUND_OCTETS] += octets;
     counts[ExporterCounts.OUTBOUND_INTERVALS] += intervals;
+    counts[ExporterCounts.OUTBOUND_SINGLE_PACKETS] += singlePacketCount;
   }
 
   /** Returns 1 for data from a service port, and otherwise 0. */

@@ -3,6 +3,7 @@ package io.waveline.detector.step;
 import static io.waveline.window.StarFabric.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.offline.WindowAnalyzer;
 import io.waveline.detector.step.WireExporter.Format;
 import io.waveline.flow.Datagram;
@@ -18,9 +19,11 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares each window's status with the true coverage, from the datagrams' bytes on. */
 @Tag("integration")
@@ -144,6 +147,20 @@ class TrueCoverageTest {
     assertStatusIsRight(
         new Scenario(format, loss, lossRate, impairedCount, 0, portCount, delivery, event),
         new Random(1));
+  }
+
+  /** Two scenarios that further seeds have found. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_093, 1_646})
+  void statusIsRightInAScenarioThatOnceFailed(long seed) throws MalformedDatagramException {
+    statusIsRightInARandomScenario(seed);
+  }
+
+  /** The datagrams that only one relay missed dilute the measured size of the lost ones. */
+  @Test
+  @ExpectedFailure(bug = "relay-7", message = "5: 0.95")
+  void statusIsRightWhenBothRelaysBeginToLoseTheFullDatagrams() throws MalformedDatagramException {
+    statusIsRightInARandomScenario(1_238);
   }
 
   private void assertStatusIsRight(Scenario scenario, Random random)
