@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Drains the link of each alarm under a grant, and undoes a drain that did not help.
 
-It is the webhook of a receiver with `drains: true`; see docs/automate-drains.md. A request is
-confirmed only after its work is done, so Waveline repeats whatever a crash interrupted.
+It is the webhook of a receiver with `drains: true`; see docs/automate-drains.md. A notification
+only starts work, which reads the present state and is repeated until it succeeds. Each link has
+its own thread. After a restart, the cluster's open alarms and its drains show what is left to do.
 """
 
 import argparse
@@ -14,9 +15,12 @@ import logging
 import shlex
 import ssl
 import subprocess
+import threading
 import time
 import urllib.error
 import urllib.request
+from collections.abc import Callable
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
@@ -24,6 +28,8 @@ from typing import Any
 REQUEST_TIMEOUT_S = 30
 RETRY_TIMEOUT_S = 60
 COMMAND_TIMEOUT_S = 60
+RETRY_DELAY_S = 5
+MAX_STATE_AGE_S = 30
 
 
 class Automation:
@@ -36,18 +42,52 @@ class Automation:
             urllib.request.ProxyHandler({}),
             urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=options.ca_file)),
         )
+        self.lock = threading.Lock()
+        self.tasks_by_link: dict[str, dict[str, Callable[[], None]]] = {}
+
+    def resume_work(self) -> None:
+        drains = [
+            drain
+            for drain in self.fetch_lines("drains")
+            if drain["state"] in ("granted", "drained", "still_faulty")
+        ]
+        self.handle_notification({"events": self.fetch_lines("alarms/open"), "drains": drains})
 
     def handle_notification(self, body: dict[str, Any]) -> None:
         for event in body.get("events", []):
             if event["type"] == "raised":
-                self.handle_alarm(event)
+                self.add_task(event["link"], "alarm", partial(self.handle_alarm, event))
         for drain in body.get("drains", []):
-            # A delayed repeat of a notification can be obsolete, so the present state decides.
-            self.apply_state(json.loads(self.call_api(f"drains/{drain['id']}")))
+            task = partial(self.handle_drain, drain["id"])
+            self.add_task(drain["link"], f"drain {drain['id']}", task)
+
+    def add_task(self, link: str, name: str, task: Callable[[], None]) -> None:
+        """Replaces a waiting task of the link with the same name."""
+        with self.lock:
+            if link not in self.tasks_by_link:
+                self.tasks_by_link[link] = {}
+                threading.Thread(target=self.run_tasks, args=[link], daemon=True).start()
+            self.tasks_by_link[link][name] = task
+
+    def run_tasks(self, link: str) -> None:
+        while True:
+            with self.lock:
+                tasks = self.tasks_by_link[link]
+                if not tasks:
+                    del self.tasks_by_link[link]
+                    return
+                name = next(iter(tasks))
+                task = tasks.pop(name)
+            try:
+                task()
+            except Exception as failure:
+                logging.error("%s: %s failed, and will be repeated: %s", link, name, failure)
+                time.sleep(RETRY_DELAY_S)
+                with self.lock:
+                    tasks.setdefault(name, task)
 
     def handle_alarm(self, alarm: dict[str, Any]) -> None:
-        open_alarms = map(json.loads, self.call_api("alarms/open").splitlines())
-        if any(other["offset"] == alarm["offset"] for other in open_alarms):
+        if any(other["offset"] == alarm["offset"] for other in self.fetch_lines("alarms/open")):
             # With this id, a repeated event gets no second grant.
             self.request_drain(f"alarm-{alarm['offset']}", alarm["link"], "alarm")
 
@@ -56,7 +96,9 @@ class Automation:
         response = json.loads(self.call_api("drains", request))
         logging.info("%s: %s", link, response.get("error", "granted"))
 
-    def apply_state(self, drain: dict[str, Any]) -> None:
+    def handle_drain(self, drain_id: str) -> None:
+        # A delayed repeat of a notification can be obsolete, so the present state decides.
+        drain = json.loads(self.call_api(f"drains/{drain_id}"))
         outcome = drain.get("outcome", {})
         logging.info("%s is %s. %s", drain["link"], drain["state"], drain["detail"])
         if drain["state"] == "granted":
@@ -65,9 +107,19 @@ class Automation:
         elif drain["state"] == "drained" and outcome.get("undo_advised"):
             logging.info("%s: %s", drain["link"], outcome["summary"])
             run_command(self.options.undrain_command, drain)
-        elif drain["state"] == "still_faulty" and not outcome.get("undo_advised"):
+        elif not outcome.get("undo_advised") and self.is_still_faulty(drain):
             # The request for an alarm that was raised while this drain was open has been refused.
             self.request_drain(f"still-faulty-{drain['offset']}", drain["link"], "still faulty")
+
+    def is_still_faulty(self, drain: dict[str, Any]) -> bool:
+        """The state is final, so the link may have been repaired since."""
+        return drain["state"] == "still_faulty" and (
+            time.time() < drain["updated_ms"] / 1000 + MAX_STATE_AGE_S
+            or any(alarm["link"] == drain["link"] for alarm in self.fetch_lines("alarms/open"))
+        )
+
+    def fetch_lines(self, path: str) -> list[dict[str, Any]]:
+        return [json.loads(line) for line in self.call_api(path).splitlines()]
 
     def call_api(self, path: str, body: dict[str, str] | None = None) -> str:
         """Tries the analyzers in turn, and returns the body of a success or of a refusal."""
@@ -135,6 +187,7 @@ def main() -> None:
             self.send_response(http.HTTPStatus.NO_CONTENT)
             self.end_headers()
 
+    automation.add_task("all links", "start", automation.resume_work)
     ThreadingHTTPServer((options.host, options.port), WebhookHandler).serve_forever()
 
 

@@ -52,3 +52,5 @@ With requests for one rack at a time, no seed of the simulation caught `drain-bu
 On the full topology with over 1,000 open alarms and 0.1M records a second, a grant took 17 to 18 s, which is its four windows. Windows with 16 pending requests
 were published 0.8 to 1.1 s after the earliest ones, against 0.7 to 0.9 s without. 9 of 17 requests were refused for the load at the far end. At this record rate the published advice
 says the same of about a fifth of the links in any one window. Refusing only after two such windows would grant more, but would also give a drain that is too close to the limit two chances, so one still refuses.
+
+The checks of a request's safety have since been replaced; see drain-proof.md.

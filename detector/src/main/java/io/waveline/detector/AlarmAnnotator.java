@@ -13,26 +13,35 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Adds drain advice to a detection, and copies into each new alarm the explanation of its link. */
 final class AlarmAnnotator {
   private final RoutingView routing;
-  private final DrainSafety.Loads loads;
+  private final LinkLoads.Measurements loads;
   private final IntPredicate isNamed;
-  private final IntPredicate isImpaired;
+  private final ReservedLinks.LinkStates states;
   private final Set<String> newlyAdvisedLinks = new HashSet<>();
   private final Set<String> congestedLinks = new HashSet<>();
+  private @Nullable ReservedLinks reservedLinks;
 
-  AlarmAnnotator(Observation observation, DrainLoads drainLoads, Lifecycle lifecycle) {
+  AlarmAnnotator(
+      Observation observation, DrainLoads drainLoads, CableUse cables, Lifecycle lifecycle) {
     routing = observation.context().routing();
     isNamed =
         link ->
             lifecycle.isImpaired(link)
                 || (!newlyAdvisedLinks.isEmpty()
                     && newlyAdvisedLinks.contains(routing.getTopology().getLinkId(link)));
-    isImpaired = isNamed.or(lifecycle::isOutOfService).or(observation::isUnobserved);
+    states =
+        new ReservedLinks.LinkStates(
+            link ->
+                routing.getTopology().isRedundantLink(link)
+                    && (cables.isIdle(link) || lifecycle.isOutOfService(link)),
+            isNamed.or(observation::isUnobserved),
+            cables::isWorking);
     loads =
-        new DrainSafety.Loads(
+        new LinkLoads.Measurements(
             drainLoads::getLatestUtilization,
             drainLoads::getUsualUtilization,
             link -> congestedLinks.contains(routing.getTopology().getLinkId(link)),
@@ -44,13 +53,16 @@ final class AlarmAnnotator {
     return isNamed.test(link);
   }
 
-  /** Returns whether {@code link} is no remaining capacity. */
-  boolean isImpaired(int link) {
-    return isImpaired.test(link);
+  boolean isLoadKnown(int link) {
+    return loads.isKnown().test(link);
   }
 
-  DrainSafety.Loads getLoads() {
-    return loads;
+  /** Follows {@link #annotateDetection}, whose advice counts no reservation. */
+  ReservedLinks getReservedLinks() {
+    if (reservedLinks == null) {
+      reservedLinks = new ReservedLinks(routing, loads, states);
+    }
+    return reservedLinks;
   }
 
   Detection annotateDetection(Detection detection) {
@@ -112,7 +124,6 @@ final class AlarmAnnotator {
   }
 
   private DrainSafety.Advice adviseDrain(String linkId) {
-    return new DrainSafety(routing, routing.getTopology().findLink(linkId), isImpaired)
-        .assessLoad(loads);
+    return getReservedLinks().assessDrain(routing.getTopology().findLink(linkId));
   }
 }

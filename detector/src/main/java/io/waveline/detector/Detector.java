@@ -9,6 +9,7 @@ import io.waveline.detector.baseline.FabricRates;
 import io.waveline.detector.baseline.LearnedWindow;
 import io.waveline.detector.baseline.MultihomedHosts;
 import io.waveline.detector.baseline.NullModel;
+import io.waveline.detector.candidate.Episode;
 import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.exporters.ExporterModels;
 import io.waveline.detector.exporters.SliceLatencies;
@@ -23,6 +24,7 @@ import io.waveline.detector.observation.LocalCoverage;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.observation.UnknownRoutes;
 import io.waveline.detector.policy.AlarmPolicy;
+import io.waveline.detector.ports.WorkingPorts;
 import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.CountSummary;
 import io.waveline.detector.rounds.CounterMap;
@@ -82,6 +84,7 @@ public final class Detector {
   private final DetectorState state;
   private final NullModel model;
   private final OutsideLoad outsideLoad;
+  private final RecentLoads recentLoads;
   private final HashLearner hashes;
 
   private final BitSet slowHostLinks;
@@ -137,6 +140,7 @@ public final class Detector {
         new NullModel(context.topology(), this.state.rates(), this.state.baselines(), parallelism);
     slowHostLinks = model.findSlowHostLinks();
     outsideLoad = OutsideLoad.readFrom(previous);
+    recentLoads = RecentLoads.readFrom(previous, context);
     hashes = HashLearner.readFrom(previous, context);
     CountQuery latestQuery = createCountQuery();
     byte[] latestModel = latestQuery.encode();
@@ -237,6 +241,7 @@ public final class Detector {
   public void writeTo(Checkpoint checkpoint) {
     state.writeTo(checkpoint, parallelism);
     outsideLoad.writeTo(checkpoint);
+    recentLoads.writeTo(checkpoint);
     hashes.writeTo(checkpoint);
     nextModel.ifPresent(
         encoded -> checkpoint.writeSection(NEXT_MODEL, writer -> writer.writeBytes(encoded)));
@@ -424,14 +429,17 @@ public final class Detector {
     Details details = reports.createDetails(diagnostics).withFindings(allFindings, slowHostLinks);
 
     outsideLoad.addWindow(window.statistics, context.topology(), isComplete);
-    AlarmAnnotator annotator =
-        new AlarmAnnotator(observation, new DrainLoads(observation, outsideLoad), lifecycle);
+    DrainLoads loads = new DrainLoads(observation, window.statistics, outsideLoad, recentLoads);
+    CableUse cables =
+        new CableUse(observation, window.statistics, WorkingPorts.findUpLinks(switches.ports()));
+    AlarmAnnotator annotator = new AlarmAnnotator(observation, loads, cables, lifecycle);
     Detection result =
         annotator.annotateDetection(
             new Detection(
                 lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details));
     if (isComplete && !isWarmingUp()) {
-      drainObserver = new DrainObserver(observation, lifecycle, annotator, result);
+      drainObserver =
+          new DrainObserver(observation, lifecycle, annotator, cables, this::getOnsetMs, result);
     }
 
     // The fault of a link that left the inventory may go on under another id or on a wrong path.
@@ -528,6 +536,12 @@ public final class Detector {
   private boolean isWithdrawn(int directedLink) {
     return !context.routing().isRouted(directedLink)
         && state.baselines().getMeanExposure(directedLink, Severity.MILD) > 0;
+  }
+
+  private long getOnsetMs(int link) {
+    return state.watchlist().containsLink(link)
+        ? state.watchlist().getCandidate(link).getEpisode().getOnsetMs()
+        : Episode.NO_TIME;
   }
 
   private BitSet listSlowHostLinks() {

@@ -1,33 +1,60 @@
 package io.waveline.detector;
 
+import io.waveline.common.Windows;
 import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.observation.PathlessLoad;
+import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.Statistic;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
+import io.waveline.fabric.forwarding.TransitSearch;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 
 /**
- * The whole load of the links between switches: that of the traced records, and the {@link
- * PathlessLoad} of outside addresses and of unknown routes.
+ * The whole load of the links: that of the traced records, and the {@link PathlessLoad} of outside
+ * addresses, of flows that could not be traced, and of recent traffic that the links' means lack.
  */
 final class DrainLoads {
   /** Any host can send over any link, so the traffic of all but this share must be exported. */
   private static final double MAX_UNSEEN_HOST_SHARE = 0.05;
 
+  /** A burst that hides much of a host's load exceeds this utilization in its window. */
+  private static final double MIN_BURST_UTILIZATION = 0.5;
+
+  /** Two means of one load differ by chance, and pathless load counts fully on every tier. */
+  private static final double MEAN_TOLERANCE = 1.1;
+
+  private static final double BYTES_PER_GBPS = 1e9 / 8 * Windows.LENGTH_MS / 1000;
+
   private final Observation observation;
   private final RoutingView routing;
   private final Topology topology;
 
-  private final PathlessLoad outsideLoad;
+  private final RecentLoads recentLoads;
+  private final TransitSearch transitSearch;
+  private final Map<Integer, Boolean> isDrainedByLink = new HashMap<>();
+  private final PathlessLoad latestPathlessLoad;
+  private final PathlessLoad usualPathlessLoad;
 
   /** The switches at or above one whose records do not give the load from its hosts. */
   private final BitSet unknownLoadSwitches;
 
   private final boolean isFabricExported;
 
-  DrainLoads(Observation observation, OutsideLoad outside) {
+  /** Adds the window to {@code recentLoads}. */
+  DrainLoads(
+      Observation observation,
+      CounterMap statistics,
+      OutsideLoad outside,
+      RecentLoads recentLoads) {
+    this.recentLoads = recentLoads;
+    transitSearch = new TransitSearch(observation.context().routing());
     this.observation = observation;
     routing = observation.context().routing();
     topology = routing.getTopology();
@@ -41,32 +68,143 @@ final class DrainLoads {
       unseenHostCount += isUnseen(topology.getAttachedSwitch(host)) ? 1 : 0;
     }
     isFabricExported = unseenHostCount <= MAX_UNSEEN_HOST_SHARE * topology.getHostCount();
-    outsideLoad =
-        new PathlessLoad(
-            routing, outside.estimateBytes(topology, false), outside.estimateBytes(topology, true));
     FabricLayout.of(topology).listSwitchesByTier().forEachOrdered(this::propagateUpward);
+
+    recentLoads.startWindow(topology, link -> getTracedBytes(link) / BYTES_PER_GBPS);
+    double[][] latestBytes = new double[2][];
+    double[][] usualBytes = new double[2][];
+    for (int direction = 0; direction < 2; direction++) {
+      latestBytes[direction] = outside.estimateBytes(topology, direction == 1, true);
+      usualBytes[direction] = latestBytes[direction].clone();
+      double[] outsideBytes = outside.estimateBytes(topology, direction == 1, false);
+      for (int device = 0; device < topology.getSwitchCount(); device++) {
+        SwitchBytes bytes = sumSwitchBytes(device, direction);
+        latestBytes[direction][device] += bytes.withdrawn;
+        if (topology.getTier(device) != 1) {
+          continue;
+        }
+        double untracedBytes =
+            (double) statistics.get(Statistic.AMBIGUOUS_LOAD_BYTES.getKey(2 * device + direction));
+        recentLoads.setLatestGbps(
+            device,
+            direction,
+            (bytes.traced + untracedBytes + outsideBytes[device]) / BYTES_PER_GBPS);
+        latestBytes[direction][device] += untracedBytes;
+        usualBytes[direction][device] =
+            Math.max(
+                usualBytes[direction][device],
+                recentLoads.estimateMeanGbps(device, direction) * BYTES_PER_GBPS
+                    - MEAN_TOLERANCE * bytes.usual);
+      }
+    }
+    addHostBursts();
+    latestPathlessLoad = new PathlessLoad(routing, latestBytes[0], latestBytes[1]);
+    usualPathlessLoad = new PathlessLoad(routing, usualBytes[0], usualBytes[1]);
   }
 
-  /** The counted load is extrapolated to the records that were lost below the link. */
+  /**
+   * The bytes of a window between a switch and those above or beside it.
+   *
+   * @param withdrawn the part of {@code traced} whose links have since lost their traffic
+   * @param usual the usual load of the other links
+   */
+  private record SwitchBytes(double traced, double withdrawn, double usual) {}
+
+  private SwitchBytes sumSwitchBytes(int device, int direction) {
+    double traced = 0;
+    double withdrawn = 0;
+    double usual = 0;
+    for (int port = 0; port < topology.getPortCount(device); port++) {
+      int egress = topology.getEgressLink(device, port);
+      if (topology.getTier(topology.getTargetDevice(egress)) >= topology.getTier(device)) {
+        double bytes = getTracedBytes(egress ^ direction);
+        traced += bytes;
+        if (hasTraffic(egress ^ direction)) {
+          usual += getUsualBytes(egress ^ direction);
+        } else {
+          withdrawn += bytes;
+        }
+      }
+    }
+    return new SwitchBytes(traced, withdrawn, usual);
+  }
+
+  private void addHostBursts() {
+    for (int link = 0;
+        topology.hasMultihomedHosts() && link < 2 * topology.getHostLinkCount();
+        link++) {
+      if (getTracedBytes(link) > MIN_BURST_UTILIZATION * getCapacityBytes(link)
+          && topology.isMultihomedLink(link >> 1)) {
+        recentLoads.setLatestGbps(
+            topology.getSourceDevice(link & ~1),
+            link & 1,
+            sumHostBytes(link, this::getTracedBytes) / BYTES_PER_GBPS);
+      }
+    }
+  }
+
   double getLatestUtilization(int directedLink) {
-    int link = directedLink >> 1;
-    double coverage =
-        observation.coverage().isCovered(link)
-            ? observation.coverage().getSubtreeCoverage(link)
-            : 1;
-    return observation.counts().getLoadBytes(directedLink)
-            / coverage
-            / LinkBaselines.getWindowCapacityBytes(topology, link)
-        + getPathlessUtilization(directedLink);
+    return computeUtilization(directedLink, getTracedBytes(directedLink), latestPathlessLoad);
   }
 
   double getUsualUtilization(int directedLink) {
-    return observation.baselines().getMeanUtilization(directedLink)
-        + getPathlessUtilization(directedLink);
+    double bytes = getUsualBytes(directedLink);
+    if (topology.isMultihomedLink(directedLink >> 1)) {
+      int host = topology.getSourceDevice(directedLink & ~1);
+      double recentBytes = recentLoads.estimateMeanGbps(host, directedLink & 1) * BYTES_PER_GBPS;
+      bytes +=
+          Math.max(0, recentBytes - sumHostBytes(directedLink, this::getUsualBytes))
+              / topology.getPortCount(host);
+    }
+    return computeUtilization(directedLink, bytes, usualPathlessLoad);
+  }
+
+  private double computeUtilization(int directedLink, double bytes, PathlessLoad pathlessLoad) {
+    if (!hasTraffic(directedLink)) {
+      return 0;
+    }
+    return (bytes
+            + (topology.isHostLink(directedLink >> 1)
+                ? 0
+                : pathlessLoad.estimateShare(directedLink)))
+        / getCapacityBytes(directedLink);
+  }
+
+  /** A drained link keeps its baseline, and one of its ends may keep a route. */
+  private boolean hasTraffic(int directedLink) {
+    return routing.isRouted(directedLink)
+        && (routing.isRouted(directedLink ^ 1)
+            || !isDrainedByLink.computeIfAbsent(directedLink >> 1, transitSearch::isDrained));
+  }
+
+  /** The counted load is extrapolated to the records that were lost below the link. */
+  private double getTracedBytes(int directedLink) {
+    int link = directedLink >> 1;
+    return observation.counts().getLoadBytes(directedLink)
+        / (observation.coverage().isCovered(link)
+            ? observation.coverage().getSubtreeCoverage(link)
+            : 1);
+  }
+
+  private double getUsualBytes(int directedLink) {
+    return Math.max(
+        observation.baselines().getMeanUtilization(directedLink) * getCapacityBytes(directedLink),
+        recentLoads.getLinkMeanGbps(topology, directedLink) * BYTES_PER_GBPS);
+  }
+
+  private double getCapacityBytes(int directedLink) {
+    return LinkBaselines.getWindowCapacityBytes(topology, directedLink >> 1);
+  }
+
+  private double sumHostBytes(int directedLink, IntToDoubleFunction getBytes) {
+    return Arrays.stream(topology.listRedundantLinks(directedLink >> 1))
+        .mapToDouble(cable -> getBytes.applyAsDouble(2 * cable + (directedLink & 1)))
+        .reduce(0, Double::sum);
   }
 
   boolean isKnown(int link) {
     return isFabricExported
+        && recentLoads.isKnown()
         && !unknownLoadSwitches.get(
             topology.getSourceDevice(2 * link + (topology.isHostLink(link) ? 1 : 0)))
         && !observation.unknownRoutes().containsLink(link)
@@ -83,14 +221,6 @@ final class DrainLoads {
     return unknownLoadSwitches.get(rack)
         || (observation.context().getMaintainedLinks().containsDevice(rack)
             && !observation.coverage().hasRecords(rack));
-  }
-
-  private double getPathlessUtilization(int directedLink) {
-    return topology.isHostLink(directedLink >> 1)
-        ? 0
-        : (outsideLoad.estimateShare(directedLink)
-                + observation.unknownRoutes().estimateUntracedBytes(directedLink))
-            / LinkBaselines.getWindowCapacityBytes(topology, directedLink >> 1);
   }
 
   private void propagateUpward(int device) {

@@ -2,59 +2,67 @@ package io.waveline.detector;
 
 import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.observation.Observation;
-import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
-import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.forwarding.TransitSearch;
+import io.waveline.window.drain.Drain;
 import io.waveline.window.drain.DrainObservation;
 import io.waveline.window.drain.DrainObservation.Safety;
 import io.waveline.window.drain.DrainObservation.Service;
 import io.waveline.window.drain.DrainQuery;
 import io.waveline.window.drain.DrainTraffic;
+import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.LinkExplanation;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.DoubleSummaryStatistics;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Observes the open drains in a concluded window. It changes nothing of the detector's state. */
 final class DrainObserver {
-  /** An idle cable has less than this share of the records of its busiest sibling. */
-  private static final double MAX_IDLE_SHARE = 0.05;
-
-  /** The records of that sibling from which the lack of any is no chance. */
-  private static final double MIN_ACTIVE_COUNT = 8;
-
   private final Observation observation;
-  private final RoutingView routing;
   private final Topology topology;
   private final Lifecycle lifecycle;
   private final AlarmAnnotator annotator;
+  private final CableUse cables;
+  private final IntToLongFunction getOnsetMs;
   private final Detection detection;
   private final TransitSearch transitSearch;
 
-  /** {@code detection} is the result of {@code annotator}. */
+  /** {@code detection} is the result of {@code annotator}. {@code getOnsetMs} takes any link. */
   DrainObserver(
-      Observation observation, Lifecycle lifecycle, AlarmAnnotator annotator, Detection detection) {
+      Observation observation,
+      Lifecycle lifecycle,
+      AlarmAnnotator annotator,
+      CableUse cables,
+      IntToLongFunction getOnsetMs,
+      Detection detection) {
+    this.getOnsetMs = getOnsetMs;
+    this.cables = cables;
     this.observation = observation;
     this.lifecycle = lifecycle;
     this.annotator = annotator;
     this.detection = detection;
-    routing = observation.context().routing();
     topology = observation.getTopology();
-    transitSearch = new TransitSearch(routing);
+    transitSearch = new TransitSearch(observation.context().routing());
   }
 
   List<DrainObservation> observeDrains(List<DrainQuery> queries) {
     int[] links = queries.stream().mapToInt(query -> query.target().findLink(topology)).toArray();
-    ReservedLinks reservedLinks =
-        new ReservedLinks(routing, annotator.getLoads(), this::isUnavailable);
+    ReservedLinks reservedLinks = annotator.getReservedLinks();
+    reservedLinks.clearReservations();
+    BitSet openLinks = new BitSet();
     Optional<Safety> objection = Optional.empty();
     for (int index = 0; index < links.length; index++) {
       DrainQuery query = queries.get(index);
       if (!query.isPending() && links[index] != Topology.NONE) {
         reservedLinks.reserveLink(links[index]);
+        openLinks.set(links[index], query.state().isOpen() || openLinks.get(links[index]));
       } else if (!query.isPending()) {
         objection =
             Optional.of(
@@ -64,37 +72,80 @@ final class DrainObserver {
                         .formatted(query.id())));
       }
     }
+    List<@Nullable Safety> safeties = new ArrayList<>();
+    for (int index = 0; index < links.length; index++) {
+      int link = links[index];
+      Safety safety =
+          queries.get(index).isPending() && link != Topology.NONE
+              ? objection.orElseGet(() -> assessRequest(link, openLinks))
+              : null;
+      if (safety != null && safety.isSafe()) {
+        reservedLinks.reserveLink(link);
+        openLinks.set(link);
+      }
+      safeties.add(safety);
+    }
 
     DrainTrafficCounter counter =
         new DrainTrafficCounter(observation, lifecycle.listEvidence(), annotator::isNamed, links);
     List<DrainObservation> observations = new ArrayList<>();
     for (int index = 0; index < links.length; index++) {
       DrainQuery query = queries.get(index);
-      int link = links[index];
-      if (link == Topology.NONE) {
-        observations.add(observeRemovedLink(query));
-        continue;
-      }
-      Safety safety =
-          query.isPending() ? objection.orElseGet(() -> assessSafety(link, reservedLinks)) : null;
-      if (safety != null && safety.isSafe()) {
-        reservedLinks.reserveLink(link);
-      }
-      List<String> ignoredLinks =
-          Objects.requireNonNullElseGet(
-              query.ignoredLinks(),
-              () -> counter.listKnownFaults(link).mapToObj(topology::getLinkId).toList());
       observations.add(
-          new DrainObservation(
-              query.id(),
-              observeService(link),
-              annotator.isNamed(link),
-              isFaultConfirmed(topology.getLinkId(link)),
-              counter.countTraffic(link, ignoredLinks),
-              ignoredLinks,
-              safety));
+          links[index] == Topology.NONE
+              ? observeRemovedLink(query)
+              : observeLink(query, links[index], counter, safeties.get(index)));
     }
+    observations.set(0, observations.getFirst().withObjections(findObjections(objection)));
     return observations;
+  }
+
+  private DrainObservation observeLink(
+      DrainQuery query, int link, DrainTrafficCounter counter, @Nullable Safety safety) {
+    List<String> knownFaults = counter.listKnownFaults(link).mapToObj(topology::getLinkId).toList();
+    // A return is compared with healthy links, and not with the time of the request.
+    List<String> ignoredLinks =
+        query.state() == Drain.State.RETURNED
+            ? knownFaults
+            : Objects.requireNonNullElse(query.ignoredLinks(), knownFaults);
+    DrainObservation result =
+        new DrainObservation(
+            query.id(),
+            observeService(link),
+            annotator.isNamed(link),
+            isFaultConfirmed(topology.getLinkId(link)),
+            counter.countTraffic(link, ignoredLinks),
+            ignoredLinks,
+            safety);
+    long grantedMs = Objects.requireNonNullElse(query.grantedMs(), Long.MAX_VALUE);
+    boolean hasLaterFault =
+        lifecycle.listEvidence().stream()
+            .filter(evidence -> getOnsetMs.applyAsLong(evidence.link) > grantedMs)
+            .map(evidence -> topology.getLinkId(evidence.link))
+            .anyMatch(fault -> knownFaults.contains(fault) && !ignoredLinks.contains(fault));
+    return hasLaterFault ? result.withLaterFault() : result;
+  }
+
+  /** Assesses again, with the reservations, each link that the verdict calls safe to drain. */
+  private Map<String, String> findObjections(Optional<Safety> commonObjection) {
+    Map<String, String> reasonByLink = new TreeMap<>();
+    Stream.concat(
+            detection.details().links().stream()
+                .filter(explanation -> Boolean.TRUE.equals(explanation.safeToDrain()))
+                .map(LinkExplanation::link),
+            detection.alarmChanges().stream()
+                .filter(change -> Boolean.TRUE.equals(change.safeToDrain()))
+                .map(AlarmChange::link))
+        .distinct()
+        .forEach(
+            linkId -> {
+              Safety safety =
+                  commonObjection.orElseGet(() -> assessSafety(topology.findLink(linkId)));
+              if (!safety.isSafe()) {
+                reasonByLink.put(linkId, safety.reason());
+              }
+            });
+    return reasonByLink;
   }
 
   private static DrainObservation observeRemovedLink(DrainQuery query) {
@@ -108,8 +159,14 @@ final class DrainObserver {
         query.isPending() ? new Safety(false, "The link is no longer in the inventory.") : null);
   }
 
-  private Safety assessSafety(int link, ReservedLinks reservedLinks) {
-    DrainSafety.Advice advice = reservedLinks.assessDrain(link);
+  private Safety assessRequest(int link, BitSet openLinks) {
+    return openLinks.get(link)
+        ? new Safety(false, "Another drain of this cable is open.")
+        : assessSafety(link);
+  }
+
+  private Safety assessSafety(int link) {
+    DrainSafety.Advice advice = annotator.getReservedLinks().assessDrain(link);
     if (advice.isSafe()
         && annotator.isNamed(link)
         && observation.isRouted(link)
@@ -118,14 +175,8 @@ final class DrainObserver {
           false,
           "The fault may be on a parallel link. Check the order of next hops, and set ecmp_verified.");
     }
-    return new Safety(advice.isSafe(), advice.reason(), annotator.getLoads().isKnown().test(link));
-  }
-
-  private boolean isUnavailable(int link) {
-    return annotator.isImpaired(link)
-        || !routing.isRouted(2 * link)
-        || !routing.isRouted(2 * link + 1)
-        || (topology.isRedundantLink(link) && observeCable(link) == Service.OUT_OF_SERVICE);
+    return new Safety(
+        advice.isSafe(), advice.reason(), advice.isConclusive() && annotator.isLoadKnown(link));
   }
 
   private boolean isFaultConfirmed(String linkId) {
@@ -141,31 +192,9 @@ final class DrainObserver {
     if (transitSearch.isDrained(link)) {
       return Service.OUT_OF_SERVICE;
     }
-    return topology.isRedundantLink(link) ? observeCable(link) : Service.IN_SERVICE;
-  }
-
-  /**
-   * No route shows the drain of a bundle's member or of a host's link. Records that do not name the
-   * cable count on all siblings alike, so only a difference between the counts shows its use.
-   */
-  private Service observeCable(int link) {
-    if (lifecycle.isOutOfService(link)) {
-      return Service.OUT_OF_SERVICE;
+    if (!topology.isRedundantLink(link)) {
+      return Service.IN_SERVICE;
     }
-    boolean isUsed = false;
-    for (int direction = 0; direction < 2; direction++) {
-      int channel = direction;
-      DoubleSummaryStatistics counts =
-          Arrays.stream(topology.listRedundantLinks(link))
-              .mapToDouble(
-                  cable -> observation.counts().getExposure(cable, channel, Severity.STALLED))
-              .summaryStatistics();
-      if (observation.counts().getExposure(link, channel, Severity.STALLED)
-          < MAX_IDLE_SHARE * counts.getMax()) {
-        return counts.getMax() >= MIN_ACTIVE_COUNT ? Service.OUT_OF_SERVICE : Service.UNKNOWN;
-      }
-      isUsed |= counts.getMin() < counts.getMax();
-    }
-    return isUsed ? Service.IN_SERVICE : Service.UNKNOWN;
+    return lifecycle.isOutOfService(link) ? Service.OUT_OF_SERVICE : cables.observeService(link);
   }
 }

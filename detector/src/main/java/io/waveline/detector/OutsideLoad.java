@@ -78,14 +78,16 @@ final class OutsideLoad {
 
   /**
    * Returns by switch the bytes of a window that it sends into the fabric, or with {@code
-   * isDownward} receives from it. Hosts' flows are assumed to leave where their replies enter.
+   * isDownward} receives from it. Hosts' flows are assumed to leave where their replies enter. With
+   * {@code includesMeans}, the result is at least the usual load.
    */
-  double[] estimateBytes(Topology topology, boolean isDownward) {
+  double[] estimateBytes(Topology topology, boolean isDownward, boolean includesMeans) {
     double[][] rows = new double[topology.getSwitchCount()][KIND_COUNT];
     double[] totals = new double[KIND_COUNT];
     float[] emptyRow = new float[KIND_COUNT];
     for (int device = 0; device < rows.length; device++) {
-      float[] mean = means.getOrDefault(topology.getDeviceName(device), emptyRow);
+      float[] mean =
+          includesMeans ? means.getOrDefault(topology.getDeviceName(device), emptyRow) : emptyRow;
       float[] row = latest.getOrDefault(topology.getDeviceName(device), emptyRow);
       for (int column = 0; column < KIND_COUNT; column++) {
         rows[device][column] = Math.max(mean[column], row[column]);

@@ -1,76 +1,135 @@
 package io.waveline.detector;
 
-import io.waveline.detector.scoring.LinkSpeeds;
+import io.waveline.detector.DrainSafety.Advice;
+import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
-import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
-import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Assesses a drain together with those that are granted. The routes and loads do not show a granted
- * drain until it is executed, so its link counts as no capacity, and its traffic as moved.
+ * Assesses a drain, for advice and for grants alike, together with those that are granted. The
+ * routes and loads do not show a granted drain until it is executed, so its link counts as no
+ * capacity, and its traffic as moved.
  */
 final class ReservedLinks {
+  /**
+   * Why links are no spare capacity.
+   *
+   * @param isDown selects the cables that are out of service although routes include them
+   * @param isDoubted selects the links that may work, but have an alarm or an advisory, are in
+   *     maintenance or have unknown routes
+   * @param isWorking selects, among redundant cables, those that were seen working
+   */
+  record LinkStates(IntPredicate isDown, IntPredicate isDoubted, IntPredicate isWorking) {}
+
   private final RoutingView routing;
-  private final DrainSafety.Loads loads;
-  private final IntPredicate isImpaired;
-  private final IntPredicate isUnavailable;
+  private final Topology topology;
+  private final LinkLoads loads;
+  private final LinkStates states;
+  private final BitSet downLinks = new BitSet();
+  private final BitSet doubtedLinks = new BitSet();
   private final BitSet links = new BitSet();
 
-  /** The links whose traffic {@link #addedGbpsByLink} lacks. */
-  private final BitSet unprojectedLinks = new BitSet();
+  /** For the present {@link #links}, once it was needed. */
+  private @Nullable LoadProjection projection;
 
-  private final Int2DoubleMap addedGbpsByLink = new Int2DoubleOpenHashMap();
-
-  /** {@code isImpaired} selects the links that are no remaining capacity for other reasons. */
-  ReservedLinks(RoutingView routing, DrainSafety.Loads loads, IntPredicate isImpaired) {
+  ReservedLinks(RoutingView routing, LinkLoads.Measurements measurements, LinkStates states) {
     this.routing = routing;
-    this.loads = loads;
-    this.isImpaired = isImpaired;
-    isUnavailable = link -> links.get(link) || isImpaired.test(link);
+    this.states = states;
+    topology = routing.getTopology();
+    loads = new LinkLoads(routing, measurements);
+    for (int link = 0; link < topology.getLinkCount(); link++) {
+      doubtedLinks.set(link, states.isDoubted.test(link));
+      if (!topology.isHostLink(link)
+          && (!routing.isRouted(2 * link)
+              || !routing.isRouted(2 * link + 1)
+              || states.isDown.test(link))) {
+        downLinks.set(link);
+      }
+    }
+    doubtedLinks.stream().filter(topology::isHostLink).forEach(this::addDownSiblings);
+  }
+
+  /** Hosts are many, so the cables of one are examined only when they matter. */
+  private void addDownSiblings(int link) {
+    for (int cable : topology.listRedundantLinks(link)) {
+      if (!downLinks.get(cable) && states.isDown.test(cable)) {
+        downLinks.set(cable);
+        projection = null;
+      }
+    }
   }
 
   void reserveLink(int link) {
+    addDownSiblings(link);
     links.set(link);
-    unprojectedLinks.set(link);
+    projection = null;
   }
 
-  DrainSafety.Advice assessDrain(int link) {
-    if (links.get(link)) {
-      return new DrainSafety.Advice(false, "Another drain of this cable is open.");
-    }
-    unprojectedLinks.stream()
-        .forEach(
-            reserved ->
-                new DrainSafety(routing, reserved, isUnavailable)
-                    .addMovedTraffic(loads, addedGbpsByLink));
-    unprojectedLinks.clear();
-    DrainSafety.Advice advice =
-        new DrainSafety(routing, link, isUnavailable)
-            .assessLoad(
-                new DrainSafety.Loads(
-                    addMovedTraffic(loads.latest()),
-                    addMovedTraffic(loads.baseline()),
-                    loads.isCongested(),
-                    loads.isKnown(),
-                    links::get));
-    if (!advice.isSafe()) {
-      boolean isSafeAlone =
-          !links.isEmpty() && new DrainSafety(routing, link, isImpaired).assessLoad(loads).isSafe();
-      return new DrainSafety.Advice(
-          false, advice.reason() + (isSafeAlone ? " The open drains are counted." : ""));
-    }
-    return UpDownPaths.describeLostPath(routing, link, isUnavailable)
-        .map(reason -> new DrainSafety.Advice(false, reason))
-        .orElse(advice);
+  void clearReservations() {
+    links.clear();
+    projection = null;
   }
 
-  private IntToDoubleFunction addMovedTraffic(IntToDoubleFunction utilization) {
-    return directedLink ->
-        utilization.applyAsDouble(directedLink)
-            + addedGbpsByLink.get(directedLink)
-                / LinkSpeeds.getSpeedGbps(routing.getTopology(), directedLink >> 1);
+  /** Ignores a reservation of {@code link} itself. */
+  Advice assessDrain(int link) {
+    Advice advice = assessWithReservations(link);
+    return links.stream().anyMatch(other -> other != link) ? advice.mentionOpenDrains() : advice;
+  }
+
+  private Advice assessWithReservations(int link) {
+    addDownSiblings(link);
+    BitSet lostLinks = (BitSet) downLinks.clone();
+    lostLinks.or(links);
+    BitSet unavailableLinks = (BitSet) lostLinks.clone();
+    unavailableLinks.or(doubtedLinks);
+    DrainSafety safety = new DrainSafety(routing, link, unavailableLinks::get);
+    Optional<Advice> routeAdvice = safety.assessRoutes();
+    if (routeAdvice.isPresent()) {
+      return routeAdvice.get();
+    }
+    Advice advice = getProjection(unavailableLinks).assessRemoval(link, safety.describeRemainder());
+    return !advice.isSafe()
+        ? advice
+        : findLostPath(link, lostLinks, unavailableLinks)
+            .or(() -> findUnseenSibling(link, unavailableLinks))
+            .orElse(advice);
+  }
+
+  private LoadProjection getProjection(BitSet unavailableLinks) {
+    if (projection == null) {
+      projection = new LoadProjection(routing, loads, unavailableLinks, links);
+    }
+    return projection;
+  }
+
+  /** A rack that only doubted links reach may still have traffic, so it must keep them. */
+  private Optional<Advice> findLostPath(int link, BitSet lostLinks, BitSet unavailableLinks) {
+    IntPredicate isAvoidable =
+        other ->
+            lostLinks.get(other)
+                || (doubtedLinks.get(other)
+                    && IntStream.of(loads.listLinks(topology.getSourceDevice(2 * other), 1))
+                        .anyMatch(uplink -> !unavailableLinks.get(uplink >> 1)));
+    return UpDownPaths.describeLostPath(
+            topology, link, List.of(unavailableLinks::get, isAvoidable, lostLinks::get))
+        .map(reason -> new Advice(false, reason));
+  }
+
+  private Optional<Advice> findUnseenSibling(int link, BitSet unavailableLinks) {
+    return Arrays.stream(topology.listRedundantLinks(link))
+        .filter(cable -> cable != link && !unavailableLinks.get(cable))
+        .filter(states.isWorking.negate())
+        .mapToObj(
+            cable ->
+                Advice.createInconclusive(
+                    "No record or port counter of the latest window shows that its sibling %s works."
+                        .formatted(topology.getLinkId(cable))))
+        .findFirst();
   }
 }

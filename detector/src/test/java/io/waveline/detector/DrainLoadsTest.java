@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
 import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.LinkExplanation;
 import io.waveline.window.verdict.Verdict;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +59,41 @@ class DrainLoadsTest {
     assertThat(raiseAlarm().safeToDrain()).isFalse();
   }
 
+  /** No spine has a route to rack 4. */
+  @Test
+  void countsTheLoadOfUntraceableFlows() {
+    for (int spine = 0; spine < TestFabric.SPINE_COUNT; spine++) {
+      fabric.setSpineRouteStated(spine, 4, false);
+    }
+    addTraffic(2, "10.0.2.1", "10.0.4.1", 108, Integer.MAX_VALUE);
+
+    assertThat(raiseAlarm().drainReason()).containsPattern("about 9[01]% load");
+  }
+
+  @Test
+  void countsTheLoadBetweenTwoBurstsOfExport() {
+    addTraffic(2, "10.0.2.1", "10.0.4.1", window -> window % 6 == 5 ? 6 * 108 : 0);
+    raiseAlarm();
+
+    for (int window = 0; window < 6; window++) {
+      fabric.runWindows(1, TestFabric.slowLink(UPLINK));
+      assertThat(getLatestAdvice().safeToDrain()).as(getLatestAdvice().drainReason()).isFalse();
+    }
+  }
+
+  @Test
+  void countsTheLoadOfALinkThatWasJustDrained() {
+    addTraffic(2, "10.0.2.1", "10.0.4.1", 80, Integer.MAX_VALUE);
+    assertThat(raiseAlarm().safeToDrain()).isTrue();
+
+    fabric.drainUplink(2, 3);
+
+    for (int window = 0; window < 3; window++) {
+      fabric.runWindows(1, TestFabric.slowLink(UPLINK));
+      assertThat(getLatestAdvice().safeToDrain()).as(getLatestAdvice().drainReason()).isFalse();
+    }
+  }
+
   @Test
   void refusesIfAnotherRackDoesNotExport() {
     fabric.unexportedRack = 4;
@@ -98,14 +135,19 @@ class DrainLoadsTest {
   /** Adds one record of 1 Gbit/s for each of {@code gbps} to the first {@code windowCount}. */
   private void addTraffic(
       int exporter, String source, String destination, int gbps, int windowCount) {
+    addTraffic(exporter, source, destination, window -> window < windowCount ? gbps : 0);
+  }
+
+  private void addTraffic(
+      int exporter, String source, String destination, IntUnaryOperator getGbps) {
     TestFabric.RecordExport previous = fabric.rackExport;
     int[] nextWindow = {0};
     fabric.rackExport =
         (rack, record, writer) -> {
           previous.exportRecord(rack, record, writer);
-          if (rack == exporter
-              && nextWindow[0] == fabric.verdicts.size()
-              && nextWindow[0]++ < windowCount) {
+          if (rack == exporter && nextWindow[0] == fabric.verdicts.size()) {
+            int gbps = getGbps.applyAsInt(nextWindow[0]++);
+            record.egressIfindex = 0;
             record.setAddresses(IpAddress.parse(source), IpAddress.parse(destination));
             record.octets = 625_000_000;
             record.packets = record.octets / 1450;
@@ -116,6 +158,13 @@ class DrainLoadsTest {
             }
           }
         };
+  }
+
+  private LinkExplanation getLatestAdvice() {
+    return fabric.verdicts.getLast().details().links().stream()
+        .filter(link -> link.link().equals(UPLINK))
+        .findFirst()
+        .orElseThrow();
   }
 
   private AlarmChange raiseAlarm() {

@@ -2,8 +2,10 @@ package io.waveline.detector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.step.Localizer;
 import io.waveline.fabric.Topology;
+import io.waveline.window.Maintenance;
 import io.waveline.window.drain.Drain;
 import io.waveline.window.drain.Drain.Result;
 import io.waveline.window.drain.Drain.State;
@@ -26,6 +28,8 @@ final class DrainObserverTest {
   private static final String LINK = TestFabric.getUplinkId(1, 2);
 
   private final List<DrainProgress> drains = new ArrayList<>();
+  private List<DrainObservation> observations = List.of();
+  private long timeMs;
 
   @ParameterizedTest
   @CsvSource({"true, VERIFIED", "false, STILL_FAULTY"})
@@ -102,6 +106,134 @@ final class DrainObserverTest {
 
     assertThat(drain.toQuery().ignoredLinks()).containsExactly("host7");
     assertThat(drain.toDrain().outcome().result()).isEqualTo(Result.RECOVERED);
+  }
+
+  @Test
+  void advisesNoUndoWhenAnotherFaultBeginsAfterTheDrain() {
+    Consumer<TestFabric.Flow> fault = TestFabric.slowLink(LINK);
+    TestFabric fabric = startFabric().runWindows(8, fault);
+    DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
+    fabric.runWindows(4, fault);
+
+    drainLink(fabric);
+    fabric.runWindows(1, TestFabric.HEALTHY).runWindows(20, TestFabric.slowLink("rack1-spine0"));
+
+    Drain.Outcome outcome = drain.toDrain().outcome();
+    assertThat(outcome.result()).as(outcome.summary()).isEqualTo(Result.INCONCLUSIVE);
+    assertThat(outcome.undoAdvised()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, VERIFIED", "false, STILL_FAULTY"})
+  void verifiesAReturnWithoutTheFlowsOfALaterFault(boolean isRepaired, State expectedState) {
+    Consumer<TestFabric.Flow> fault = TestFabric.slowLink(LINK);
+    TestFabric fabric = startFabric().runWindows(8, fault);
+    DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
+    fabric.runWindows(4, fault);
+    fabric.drainUplink(1, 2);
+    Consumer<TestFabric.Flow> otherFault =
+        TestFabric.slowLink("rack3-spine2").andThen(TestFabric.slowLink("rack4-spine2"));
+    fabric.runWindows(14, TestFabric.HEALTHY).runWindows(10, otherFault);
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+
+    fabric.undrainUplink(1, 2);
+    fabric.runWindows(36, isRepaired ? otherFault : otherFault.andThen(fault));
+
+    assertThat(drain.getState()).as(drain.toDrain().detail()).isEqualTo(expectedState);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-25", message = "The traffic recovered")
+  void reportsNoRecoveryIfTheDrainOnlyAvoidsAnUnnamedFault() {
+    Consumer<TestFabric.Flow> fault = TestFabric.slowLink("rack3-spine2");
+    TestFabric fabric = new TestFabric();
+    fabric.isGenerated =
+        flow ->
+            List.of(1, 3).contains(flow.source / 6) == List.of(1, 3).contains(flow.destination / 6);
+    startFabric(fabric, TestFabric.HEALTHY);
+    DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
+    fabric.runWindows(4, fault);
+
+    drainLink(fabric);
+    fabric.runWindows(20, fault);
+
+    Drain.Outcome outcome = drain.toDrain().outcome();
+    assertThat(outcome.result()).as(outcome.summary()).isNotEqualTo(Result.RECOVERED);
+  }
+
+  @Test
+  void objectsToTheAdviceOfAVerdictThatGrantsHaveOutdated() {
+    TestFabric fabric = startFabric();
+    requestDrain(fabric.createTopology(), "rack1-spine0");
+    requestDrain(fabric.createTopology(), "rack1-spine1");
+    fabric.runWindows(4, TestFabric.HEALTHY).runWindows(8, TestFabric.slowLink(LINK));
+    assertThat(fabric.verdicts.getLast().details().links())
+        .anyMatch(link -> link.link().equals(LINK) && link.safeToDrain());
+    String objection = observations.getFirst().objections().get(LINK);
+
+    DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
+    fabric.runWindows(1, TestFabric.slowLink(LINK));
+
+    assertThat(drain.getState()).isEqualTo(State.REFUSED);
+    assertThat(objection).contains("only one healthy link").isEqualTo(drain.toDrain().detail());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 700", "1, 30", "2, 700", "2, 30"})
+  void refusesTheOnlyCableThatRecordsName(int leavesPerRack, int flowCount) {
+    RedundantFabric fabric = new RedundantFabric(leavesPerRack);
+    fabric.workerCount = 2;
+    fabric.streamedWindows.stepListener = this::advanceDrains;
+    fabric.downLinks.add("h7-1");
+    fabric.flowsPerWindow = flowCount;
+    // The fixture's switches deliver to both cables of a dual-homed host, even to a dead one.
+    Consumer<RedundantFabric.Flow> traffic =
+        flow -> flow.isExported = !flow.data.links().contains("h7-1 down");
+    fabric.runWindows(HEALTHY_WINDOW_COUNT, traffic);
+
+    for (int attempt = 0; attempt < 4; attempt++) {
+      DrainProgress drain = requestDrain(fabric.createTopology(), "h7-0");
+      fabric.runWindows(8, traffic);
+      assertThat(drain.getState()).as(drain.toDrain().detail()).isEqualTo(State.REFUSED);
+      assertThat(drain.toDrain().detail()).containsAnyOf("no other link", "sibling h7-1 works");
+    }
+  }
+
+  @Test
+  void keepsACableDrainedWhileItsHostOnlyReceives() {
+    RedundantFabric fabric = new RedundantFabric(2);
+    fabric.workerCount = 2;
+    fabric.streamedWindows.stepListener = this::advanceDrains;
+    fabric.runWindows(HEALTHY_WINDOW_COUNT, RedundantFabric.HEALTHY);
+    DrainProgress drain = requestDrain(fabric.createTopology(), "h7-1");
+    fabric.runWindows(4, RedundantFabric.HEALTHY);
+    fabric.downLinks.add("h7-1");
+    fabric.runWindows(5, RedundantFabric.HEALTHY);
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+
+    fabric.runWindows(
+        16,
+        flow ->
+            flow.isExported = flow.source != 7 && (flow.destination != 7 || flow.source / 6 != 1));
+
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+  }
+
+  @Test
+  void keepsAPathToARackInMaintenance() {
+    TestFabric fabric = startFabric();
+    List.of("rack0-spine0", "rack0-spine1", "rack1-spine2")
+        .forEach(link -> requestDrain(fabric.createTopology(), link));
+    fabric.runWindows(4, TestFabric.HEALTHY);
+    long startMs = fabric.getWindowStartMs();
+    fabric.maintenance.add(
+        new Maintenance("", null, "rack0", null, "test", startMs, startMs + 600_000));
+    fabric.runWindows(2, TestFabric.HEALTHY);
+
+    DrainProgress drain = requestDrain(fabric.createTopology(), "rack1-spine3");
+    fabric.runWindows(4, TestFabric.HEALTHY);
+
+    assertThat(drain.toDrain().detail()).contains("rack1 would keep no healthy path to rack0");
   }
 
   @Test
@@ -232,9 +364,9 @@ final class DrainObserverTest {
 
   /** Applies a window as the control log does, without a budget or an expiry. */
   private void advanceDrains(Localizer localizer) {
+    timeMs = localizer.getResult().verdict().window().endMs();
     List<DrainProgress> open = drains.stream().filter(drain -> drain.getState().isOpen()).toList();
-    List<DrainObservation> observations =
-        localizer.observeDrains(open.stream().map(DrainProgress::toQuery).toList());
+    observations = localizer.observeDrains(open.stream().map(DrainProgress::toQuery).toList());
     for (int index = 0; index < observations.size(); index++) {
       DrainProgress drain = open.get(index);
       DrainObservation observation = observations.get(index);
@@ -245,7 +377,7 @@ final class DrainObserverTest {
         if (decision == State.REFUSED) {
           drain.changeState(decision, observation.safety().reason());
         } else if (decision == State.GRANTED) {
-          drain.grantDrain(observation.safety().reason(), 0);
+          drain.grantDrain(observation.safety().reason(), timeMs);
         }
       }
     }

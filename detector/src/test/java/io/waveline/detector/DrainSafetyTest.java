@@ -19,6 +19,7 @@ import io.waveline.window.AnalysisSettings;
 import io.waveline.window.WindowContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,11 +56,11 @@ class DrainSafetyTest {
     Topology topology = routing.getTopology();
 
     DrainSafety.Advice advice =
-        new DrainSafety(
-                routing,
-                topology.findLink(link),
-                other -> topology.getLinkId(other).equals(impairedLink))
-            .assessLoad(new DrainSafety.Loads(_ -> latest, _ -> baseline, _ -> false, _ -> true));
+        assessDrain(
+            routing,
+            topology.findLink(link),
+            other -> topology.getLinkId(other).equals(impairedLink),
+            new LinkLoads.Measurements(_ -> latest, _ -> baseline, _ -> false, _ -> true));
 
     assertThat(advice.reason()).contains(expectedReason);
     assertThat(advice.isSafe()).isEqualTo(expectedSafe);
@@ -77,8 +78,11 @@ class DrainSafetyTest {
     history.apply(RouteBatch.of(routes.deriveUpdates(9_000), 9_000));
 
     DrainSafety.Advice advice =
-        new DrainSafety(history.getView(topology, 0, 5_000), topology.findLink("r0-s0"), _ -> false)
-            .assessLoad(new DrainSafety.Loads(_ -> 0, _ -> 0, _ -> false, _ -> true));
+        assessDrain(
+            history.getView(topology, 0, 5_000),
+            topology.findLink("r0-s0"),
+            _ -> false,
+            new LinkLoads.Measurements(_ -> 0, _ -> 0, _ -> false, _ -> true));
 
     assertThat(advice.isSafe()).isFalse();
     assertThat(advice.reason()).contains("near it are unknown");
@@ -89,8 +93,11 @@ class DrainSafetyTest {
     RoutingView routing = createLeafSpine(4);
 
     DrainSafety.Advice advice =
-        new DrainSafety(routing, routing.getTopology().findLink("r0-s0"), _ -> false)
-            .assessLoad(new DrainSafety.Loads(_ -> 0, _ -> 0, _ -> false, _ -> false));
+        assessDrain(
+            routing,
+            routing.getTopology().findLink("r0-s0"),
+            _ -> false,
+            new LinkLoads.Measurements(_ -> 0, _ -> 0, _ -> false, _ -> false));
 
     assertThat(advice.reason()).startsWith("Its load is not known");
     assertThat(advice.isSafe()).isFalse();
@@ -101,10 +108,12 @@ class DrainSafetyTest {
     RoutingView routing = createLeafSpine(4);
 
     DrainSafety.Advice advice =
-        new DrainSafety(routing, routing.getTopology().findLink("r0-s0"), _ -> false)
-            .assessLoad(
-                new DrainSafety.Loads(
-                    _ -> 0, directedLink -> 0.75 * (directedLink & 1), _ -> false, _ -> true));
+        assessDrain(
+            routing,
+            routing.getTopology().findLink("r0-s0"),
+            _ -> false,
+            new LinkLoads.Measurements(
+                _ -> 0, directedLink -> 0.75 * (directedLink & 1), _ -> false, _ -> true));
 
     assertThat(advice.reason()).contains("about 100% load");
     assertThat(advice.isSafe()).isFalse();
@@ -116,14 +125,11 @@ class DrainSafetyTest {
       String congestedLink, boolean expectedSafe) {
     RoutingView routing = createLeafSpine(4);
     Topology topology = routing.getTopology();
-    DrainSafety.Loads loads =
-        new DrainSafety.Loads(
+    LinkLoads.Measurements loads =
+        new LinkLoads.Measurements(
             _ -> 0.1, _ -> 0.1, link -> link == topology.findLink(congestedLink), _ -> true);
 
-    assertThat(
-            new DrainSafety(routing, topology.findLink("r0-s0"), _ -> false)
-                .assessLoad(loads)
-                .isSafe())
+    assertThat(assessDrain(routing, topology.findLink("r0-s0"), _ -> false, loads).isSafe())
         .isEqualTo(expectedSafe);
   }
 
@@ -137,22 +143,31 @@ class DrainSafetyTest {
     assertThat(routing.isRouted(2 * link)).isFalse();
 
     DrainSafety.Advice advice =
-        new DrainSafety(routing, link, _ -> false)
-            .assessLoad(new DrainSafety.Loads(_ -> 0.3, _ -> 0, _ -> false, _ -> true));
+        assessDrain(
+            routing,
+            link,
+            _ -> false,
+            new LinkLoads.Measurements(_ -> 0.3, _ -> 0, _ -> false, _ -> true));
 
     assertThat(advice.reason()).startsWith("r0 would keep 3 healthy links");
     assertThat(advice.isSafe()).isTrue();
   }
 
   @ParameterizedTest
-  @CsvSource({"0.6, true, about 40% load", "0.75, false, uplinks of s1 could reach 85% load"})
+  @CsvSource({
+    "0.6, true, about 40% load",
+    "0.75, false, core1-0 further along its way could reach 85% load"
+  })
   void addsTheMovedTrafficToTheTiersAbove(
       double upperUtilization, boolean expectedSafe, String expectedReason) {
     Topology topology = buildThreeTiers(1);
 
     DrainSafety.Advice advice =
-        new DrainSafety(createRouting(topology), topology.findLink("r0-s0"), _ -> false)
-            .assessLoad(createLoads(topology, upperUtilization));
+        assessDrain(
+            createRouting(topology),
+            topology.findLink("r0-s0"),
+            _ -> false,
+            createLoads(topology, upperUtilization));
 
     assertThat(advice.reason()).contains(expectedReason);
     assertThat(advice.isSafe()).isEqualTo(expectedSafe);
@@ -192,8 +207,11 @@ class DrainSafetyTest {
                 1, "r0", Prefix.parse("0.0.0.0/0"), IntStream.range(0, nextHopCount).toArray()));
 
     assertThat(
-            new DrainSafety(routing, topology.findLink(linkId), _ -> false)
-                .assessLoad(new DrainSafety.Loads(_ -> 0.1, _ -> 0, _ -> false, _ -> true))
+            assessDrain(
+                    routing,
+                    topology.findLink(linkId),
+                    _ -> false,
+                    new LinkLoads.Measurements(_ -> 0.1, _ -> 0, _ -> false, _ -> true))
                 .isSafe())
         .isEqualTo(expectedSafe);
   }
@@ -214,16 +232,15 @@ class DrainSafetyTest {
       builder.addLink(new Link("r1-s" + spine, "r1", spine, "s" + spine, 1, 40));
     }
     Topology topology = builder.build();
-    DrainSafety.Loads loads =
-        new DrainSafety.Loads(
+    LinkLoads.Measurements loads =
+        new LinkLoads.Measurements(
             directedLink -> 30 / topology.getSpeedGbps(directedLink >> 1),
             _ -> 0,
             _ -> false,
             _ -> true);
 
     assertThat(
-            new DrainSafety(createRouting(topology), topology.findLink("r0-s0"), _ -> false)
-                .assessLoad(loads)
+            assessDrain(createRouting(topology), topology.findLink("r0-s0"), _ -> false, loads)
                 .isSafe())
         .as("safe to drain although r1's links would be full")
         .isFalse();
@@ -243,8 +260,11 @@ class DrainSafetyTest {
                   : farUtilization * (~(directedLink ^ direction) & 1);
 
       assertThat(
-              new DrainSafety(routing, topology.findLink("r0-s0"), _ -> false)
-                  .assessLoad(new DrainSafety.Loads(utilization, _ -> 0, _ -> false, _ -> true))
+              assessDrain(
+                      routing,
+                      topology.findLink("r0-s0"),
+                      _ -> false,
+                      new LinkLoads.Measurements(utilization, _ -> 0, _ -> false, _ -> true))
                   .isSafe())
           .isEqualTo(expectedSafe);
     }
@@ -257,8 +277,8 @@ class DrainSafetyTest {
       double upperUtilization, boolean expectedSafe) {
     Topology topology = buildThreeTiers(1);
     ReservedLinks reservedLinks =
-        new ReservedLinks(
-            createRouting(topology), createLoads(topology, upperUtilization), _ -> false);
+        createReservedLinks(
+            createRouting(topology), _ -> false, createLoads(topology, upperUtilization));
     assertThat(reservedLinks.assessDrain(topology.findLink("r0-s0")).isSafe()).isTrue();
 
     reservedLinks.reserveLink(topology.findLink("r1-s0"));
@@ -272,7 +292,7 @@ class DrainSafetyTest {
   void refusesDrainsOfTwoTiersThatAreOnlySafeAlone(String grantedLink, String link) {
     Topology topology = buildThreeTiers(3);
     ReservedLinks reservedLinks =
-        new ReservedLinks(createRouting(topology), createLoads(topology, 0.52), _ -> false);
+        createReservedLinks(createRouting(topology), _ -> false, createLoads(topology, 0.52));
     assertThat(reservedLinks.assessDrain(topology.findLink(link)).isSafe()).isTrue();
 
     reservedLinks.reserveLink(topology.findLink(grantedLink));
@@ -280,6 +300,139 @@ class DrainSafetyTest {
     DrainSafety.Advice advice = reservedLinks.assessDrain(topology.findLink(link));
     assertThat(advice.reason()).contains("83% load", "The open drains are counted.");
     assertThat(advice.isSafe()).isFalse();
+  }
+
+  @Test
+  void refusesTheLinksOfARackWhoseRoutesWereNeverStated() {
+    Topology topology = buildLeafSpine(2).build();
+    RoutingView routing =
+        createRouting(
+            topology,
+            new RouteUpdate(1, "r0", Prefix.parse("0.0.0.0/0"), new int[0]),
+            new RouteUpdate(1, "s0", Prefix.parse("10.0.1.1/32"), new int[] {1}));
+
+    assertThat(new DrainSafety(routing, topology.findLink("r0-s0"), _ -> false).assessRoutes())
+        .contains(
+            new DrainSafety.Advice(
+                false, "No route of r0 is known, so the link may have traffic."));
+  }
+
+  /** One of the three uplinks of s1 gains 50% through the impairment of another, and then 5%. */
+  @ParameterizedTest
+  @CsvSource({"core1-1, false", "none, true"})
+  void countsNoImpairedLinkAsCapacityInTheTierAbove(String impairedLink, boolean expectedSafe) {
+    Topology topology = buildThreeTiers(3);
+
+    DrainSafety.Advice advice =
+        assessDrain(
+            createRouting(topology),
+            topology.findLink("r0-s0"),
+            link -> topology.getLinkId(link).equals(impairedLink),
+            createLoads(topology, 0.52));
+
+    assertThat(advice.isSafe()).as(advice.reason()).isEqualTo(expectedSafe);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, false", "100, true"})
+  void checksTheLinksWithinATier(int speedGbps, boolean expectedSafe) {
+    TopologyBuilder builder = buildLeafSpine(3);
+    builder
+        .addDevice(createSwitch("r2"))
+        .addDevice(Device.ofHost("h2", "", IpAddress.parse("10.0.2.1")))
+        .addLink(new Link("h2", "h2", 1, "r2", 100, 25));
+    for (int spine = 0; spine < 3; spine++) {
+      builder
+          .addDevice(createSwitch("w" + spine))
+          .addLink(new Link("r2-w" + spine, "r2", spine, "w" + spine, 0, 100))
+          .addLink(new Link("wan" + spine, "s" + spine, 9, "w" + spine, 9, speedGbps));
+    }
+    Topology topology = builder.build();
+
+    DrainSafety.Advice advice =
+        assessDrain(
+            createRouting(topology),
+            topology.findLink("r0-s0"),
+            _ -> false,
+            createSteadyLoads(link -> 28 / topology.getSpeedGbps(link >> 1)));
+
+    assertThat(advice.isSafe()).as(advice.reason()).isEqualTo(expectedSafe);
+  }
+
+  /** A proportional share of the moved traffic would leave the busy rack under the limit. */
+  @ParameterizedTest
+  @CsvSource({"0.75, false", "0.6, true"})
+  void refusesIfTheMovedFlowsCanFillOneOfManyFarRacks(
+      double busyUtilization, boolean expectedSafe) {
+    TopologyBuilder builder = buildLeafSpine(3);
+    for (int rack = 2; rack < 40; rack++) {
+      builder
+          .addDevice(createSwitch("r" + rack))
+          .addDevice(Device.ofHost("h" + rack, "", IpAddress.parse("10.0." + rack + ".1")))
+          .addLink(new Link("h" + rack, "h" + rack, 1, "r" + rack, 100, 25));
+      for (int spine = 0; spine < 3; spine++) {
+        builder.addLink(
+            new Link("r" + rack + "-s" + spine, "r" + rack, spine, "s" + spine, rack, 100));
+      }
+    }
+    Topology topology = builder.build();
+
+    DrainSafety.Advice advice =
+        assessDrain(
+            createRouting(topology),
+            topology.findLink("r0-s0"),
+            _ -> false,
+            createSteadyLoads(
+                link -> topology.getLinkId(link >> 1).startsWith("r1-") ? busyUtilization : 0.52));
+
+    assertThat(advice.isSafe()).as(advice.reason()).isEqualTo(expectedSafe);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.35, false", "0.25, true"})
+  void movesTheTrafficOfGrantedBundlesOntoTheMembersOfOthers(
+      double utilization, boolean expectedSafe) {
+    TopologyBuilder builder = buildLeafSpine(0);
+    for (int spine = 0; spine < 3; spine++) {
+      builder.addDevice(createSwitch("s" + spine));
+      for (int port = 0; port < 4; port++) {
+        int rack = port / 2;
+        builder.addLink(
+            new Link(
+                    "r%d-s%d-%d".formatted(rack, spine, port % 2),
+                    "r" + rack,
+                    2 * spine + port % 2,
+                    "s" + spine,
+                    port,
+                    100)
+                .withBundles(200 + spine, 200 + rack));
+      }
+    }
+    Topology topology = builder.build();
+    ReservedLinks reservedLinks =
+        createReservedLinks(
+            createRouting(topology), _ -> false, createSteadyLoads(_ -> utilization));
+    reservedLinks.reserveLink(topology.findLink("r0-s0-0"));
+    reservedLinks.reserveLink(topology.findLink("r0-s0-1"));
+
+    DrainSafety.Advice advice = reservedLinks.assessDrain(topology.findLink("r0-s1-0"));
+
+    assertThat(advice.isSafe()).as(advice.reason()).isEqualTo(expectedSafe);
+  }
+
+  private static LinkLoads.Measurements createSteadyLoads(IntToDoubleFunction utilization) {
+    return new LinkLoads.Measurements(utilization, utilization, _ -> false, _ -> true);
+  }
+
+  private static DrainSafety.Advice assessDrain(
+      RoutingView routing, int link, IntPredicate isImpaired, LinkLoads.Measurements loads) {
+    return createReservedLinks(routing, isImpaired, loads).assessDrain(link);
+  }
+
+  private static ReservedLinks createReservedLinks(
+      RoutingView routing, IntPredicate isImpaired, LinkLoads.Measurements loads) {
+    return new ReservedLinks(
+        routing, loads, new ReservedLinks.LinkStates(_ -> false, isImpaired, _ -> true));
   }
 
   private static Topology buildThreeTiers(int coreLinkCount) {
@@ -306,8 +459,8 @@ class DrainSafetyTest {
     return builder.build();
   }
 
-  private static DrainSafety.Loads createLoads(Topology topology, double upperUtilization) {
-    return new DrainSafety.Loads(
+  private static LinkLoads.Measurements createLoads(Topology topology, double upperUtilization) {
+    return new LinkLoads.Measurements(
         directedLink ->
             topology.getLinkId(directedLink >> 1).startsWith("core") ? upperUtilization : 0.3,
         _ -> 0,

@@ -25,7 +25,7 @@ final class RedundantCablesTest {
   @CsvSource({
     "2, -1, h7-1, Host h7 would keep 1 of its 2 links",
     "2, 1, h7-0, Host h7 would keep 1 of its 2 links",
-    "2, 1, h7-1, Host h7 would keep 1 of its 2 links",
+    "2, 1, h7-1, Host h7 has no other link that is healthy and in use",
     "1, -1, h7-1, Host h7 would keep 1 of its 2 links",
     "1, -1, t2-s1-1, The bundle would keep 1 of its 2 links",
     "2, -1, t3-s0-0, The bundle would keep 1 of its 2 links"

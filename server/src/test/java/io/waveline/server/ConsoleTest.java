@@ -239,7 +239,8 @@ class ConsoleTest {
     try (TestCluster cluster =
         new TestCluster(directory, 1, isSecure ? "credentials: credentials/node" : "").start(0)) {
       String origin = (isSecure ? "https" : "http") + "://127.0.0.1:" + cluster.getHttpPort(0);
-      sendRoutes(origin, writer, WATERMARK);
+      sendRoutes(
+          origin, writer, PresentStateTest.formatRoutes(FIRST_WINDOW_MS - 60_000, 1) + WATERMARK);
       LinkExplanation explanation =
           createDetails().links().getFirst().withDrainSafety(true, "Three links remain.");
       cluster.publishWindow(

@@ -4,10 +4,14 @@ import static io.waveline.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.waveline.cluster.state.Command;
+import io.waveline.cluster.state.DrainLog;
 import io.waveline.common.Json;
 import io.waveline.window.drain.DrainObservation;
 import io.waveline.window.drain.DrainObservation.Safety;
 import io.waveline.window.drain.DrainObservation.Service;
+import io.waveline.window.drain.DrainRequest;
+import io.waveline.window.drain.DrainTarget;
 import io.waveline.window.drain.DrainTraffic;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -98,6 +102,18 @@ class DrainApiTest {
     assertThat(
             parseBody(cluster.send("PUT", BUDGET_PATH, budget.toString())).path("revision").asInt())
         .isEqualTo(2);
+  }
+
+  @Test
+  void refusesAnOverdueRequestAlthoughNoWindowIsPublished() throws Exception {
+    DrainTarget target = new DrainTarget("core1", "s1", 1, "s0", List.of("west"));
+    long requestMs = System.currentTimeMillis() - DrainLog.DECISION_TIMEOUT_MS;
+
+    cluster
+        .getNode(0)
+        .commit(new Command.RequestDrain(new DrainRequest("a", target, "r", requestMs)));
+
+    waitUntil(() -> cluster.get(PATH + "/a").body().contains("No complete window decided it"));
   }
 
   @Test

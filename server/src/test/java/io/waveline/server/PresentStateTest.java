@@ -98,13 +98,15 @@ class PresentStateTest {
 
   @Test
   void reportsNoStallBecauseThePublishersClockIsBehind() throws Exception {
-    startWindows(20_000);
+    startWindows(20_000, formatRoutes(System.currentTimeMillis() - 60_000, 2));
     cluster.publisherClockOffsetMs = -120_000;
     cluster.publishWindow(0, createMonitoredDetails());
 
     assertThat(getJson("monitoring").path("status").asString()).isEqualTo("ok");
     assertThat(getJson("links/edge0").at("/link/health/state").asString()).isEqualTo("healthy");
-    assertThat(getJson("links/core1").path("safe_to_drain").asBoolean(false)).isTrue();
+    assertThat(getJson("links/core1").path("safe_to_drain").asBoolean(false))
+        .as(getJson("links/core1").toString())
+        .isTrue();
   }
 
   @Test
@@ -143,10 +145,24 @@ class PresentStateTest {
 
   /** Sets the first window, and a routing watermark that covers it and the second. */
   private void startWindows(long ageMs) throws Exception {
+    startWindows(ageMs, "");
+  }
+
+  private void startWindows(long ageMs, String routes) throws Exception {
     cluster.firstWindowMs = Windows.getStartMs(System.currentTimeMillis() - ageMs);
     String watermark =
         "{\"time_ms\":%d,\"watermark\":true}".formatted(cluster.firstWindowMs + 20_000);
-    assertThat(cluster.send("POST", "/api/v1/routes", watermark).statusCode()).isEqualTo(200);
+    assertThat(cluster.send("POST", "/api/v1/routes", routes + watermark).statusCode())
+        .isEqualTo(200);
+  }
+
+  /** Returns lines of a route feed by which s0 and s1 reach each other over one port. */
+  static String formatRoutes(long timeMs, int ifindex) {
+    return """
+        {"time_ms":%1$d,"device":"s0","prefix":"10.0.1.0/24","next_hops":[%2$d]}
+        {"time_ms":%1$d,"device":"s1","prefix":"10.0.0.0/24","next_hops":[%2$d]}
+        """
+        .formatted(timeMs, ifindex);
   }
 
   private JsonNode getJson(String path) throws Exception {

@@ -49,6 +49,7 @@ public final class ClusterState {
 
   private static final int MIN_VERSION_WITH_CONFIRMED_ALARMS = 8;
   private static final int MIN_VERSION_WITH_FEED_ASSIGNMENTS = 10;
+  private static final int MIN_VERSION_WITH_DRAIN_OBJECTIONS = 12;
 
   private final List<Runnable> listeners = new ArrayList<>();
   private final Timeline<ContentHash> topologies = new Timeline<>();
@@ -71,7 +72,8 @@ public final class ClusterState {
   private final WindowGaps gaps = new WindowGaps();
   private final SkippedWindows skippedWindows = new SkippedWindows();
   private final MaintenanceLog maintenance = new MaintenanceLog();
-  private final DrainLog drains = new DrainLog();
+  private final DrainLog drains =
+      new DrainLog(() -> getActiveAnalysisVersion() >= MIN_VERSION_WITH_DRAIN_OBJECTIONS);
   private final CommandFragments fragments = new CommandFragments();
   private final List<SnapshotPart> parts = List.of(archive, skippedWindows, maintenance, drains);
   private long firstWindowStartMs = NO_WINDOW;
@@ -417,6 +419,7 @@ public final class ClusterState {
           commitWindow(observed.commit(), observed.observations());
       case Command.RequestDrain drain -> drains.addRequest(drain.request());
       case Command.ReleaseDrain release -> drains.releaseDrain(release);
+      case Command.RefuseOverdueDrains refusal -> drains.refuseOverdueRequests(refusal.timeMs());
       case Command.SetDrainBudget change -> drains.setBudget(change);
       case Command.CommitGap gap -> commitGap(gap);
       case Command.SkipWindows skip ->

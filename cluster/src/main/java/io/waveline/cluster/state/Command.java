@@ -153,7 +153,10 @@ public sealed interface Command {
    */
   record RequestDrain(DrainRequest request) implements Command {}
 
-  /** Ends a drain if it is open. Refused if the id is unknown. */
+  /** Refuses the pending drains whose timeout has passed at {@code timeMs}. */
+  record RefuseOverdueDrains(long timeMs) implements Command {}
+
+  /** Ends a drain if it is open, and its grant in any case. Refused if the id is unknown. */
   record ReleaseDrain(String id, long timeMs) implements Command {}
 
   /** Refused unless {@code revision} is {@link DrainLog#getBudgetRevision}, or it is a repeat. */

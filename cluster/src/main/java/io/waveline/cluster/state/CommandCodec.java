@@ -57,6 +57,7 @@ final class CommandCodec {
   private static final int REQUEST_DRAIN = 91;
   private static final int RELEASE_DRAIN = 92;
   private static final int SET_DRAIN_BUDGET = 93;
+  private static final int REFUSE_OVERDUE_DRAINS = 94;
 
   private CommandCodec() {}
 
@@ -179,6 +180,8 @@ final class CommandCodec {
           writeJson(drain.request(), writer.writeByte(REQUEST_DRAIN));
       case Command.ReleaseDrain release ->
           writer.writeByte(RELEASE_DRAIN).writeString(release.id()).writeLong(release.timeMs());
+      case Command.RefuseOverdueDrains refusal ->
+          writer.writeByte(REFUSE_OVERDUE_DRAINS).writeLong(refusal.timeMs());
       case Command.SetDrainBudget change ->
           writeJson(
               change.budget(), writer.writeByte(SET_DRAIN_BUDGET).writeVarLong(change.revision()));
@@ -281,6 +284,7 @@ final class CommandCodec {
               reader.readList(input -> readJson(input, DrainObservation.class)));
       case REQUEST_DRAIN -> new Command.RequestDrain(readJson(reader, DrainRequest.class));
       case RELEASE_DRAIN -> new Command.ReleaseDrain(reader.readString(), reader.readLong());
+      case REFUSE_OVERDUE_DRAINS -> new Command.RefuseOverdueDrains(reader.readLong());
       case SET_DRAIN_BUDGET ->
           new Command.SetDrainBudget(reader.readVarLong(), readJson(reader, DrainBudget.class));
       case SET_DELIVERY_CURSOR ->

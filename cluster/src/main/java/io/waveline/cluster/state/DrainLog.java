@@ -16,9 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The drains and their budget. A request is only recorded. The commit of a later window grants it,
@@ -53,7 +55,15 @@ public final class DrainLog implements SnapshotPart {
    */
   private final Map<String, Long> grantWindowMsById = new LinkedHashMap<>();
 
-  DrainLog() {}
+  /** The {@link DrainObservation#objections} of the latest window, if it counted every grant. */
+  private @Nullable Map<String, String> objections;
+
+  /** False while the cluster may have nodes of analysis version 11, or replays their entries. */
+  private final BooleanSupplier isCurrentVersion;
+
+  DrainLog(BooleanSupplier isCurrentVersion) {
+    this.isCurrentVersion = isCurrentVersion;
+  }
 
   /** Returns the drains whose latest change is after {@code offset}, in the order of those. */
   public List<Drain> listDrains(long offset) {
@@ -70,9 +80,38 @@ public final class DrainLog implements SnapshotPart {
     return Optional.ofNullable(drainById.get(id)).map(DrainProgress::toDrain);
   }
 
-  /** Returns the open drains in the order of their requests. */
-  public List<DrainQuery> listQueries() {
-    return filterDrains(State::isOpen).map(DrainProgress::toQuery).toList();
+  /**
+   * Returns what the window that ends at {@code endMs} must observe, in the order of the requests.
+   * It cannot decide a later request, because it lacks what happened in between.
+   */
+  public List<DrainQuery> listQueries(long endMs) {
+    return drainById.values().stream()
+        .filter(
+            drain ->
+                drain.getState() == State.PENDING
+                    ? drain.getRequest().precedesWindowEnd(endMs)
+                    : drain.isReserving(endMs))
+        .map(DrainProgress::toQuery)
+        .toList();
+  }
+
+  /** Returns the drains that bear on advice, given that the latest window ends at {@code endMs}. */
+  public DrainReservations getReservations(long endMs) {
+    return new DrainReservations(
+        drainById.values().stream()
+            .filter(drain -> drain.isReserving(endMs))
+            .map(drain -> drain.getRequest().target())
+            .toList(),
+        objections);
+  }
+
+  public boolean hasPendingRequest() {
+    return filterDrains(State.PENDING::equals).findAny().isPresent();
+  }
+
+  /** Returns whether {@link Command.RefuseOverdueDrains} would refuse a request. */
+  public boolean hasOverdueRequest(long timeMs) {
+    return isCurrentVersion.getAsBoolean() && filterOverdueRequests(timeMs).findAny().isPresent();
   }
 
   public DrainBudget getBudget() {
@@ -117,6 +156,8 @@ public final class DrainLog implements SnapshotPart {
     DrainProgress drain = drainById.get(release.id());
     if (drain != null && drain.getState().isOpen()) {
       endDrain(drain, State.RELEASED, "An operator released it.", release.timeMs());
+    } else if (drain != null && isCurrentVersion.getAsBoolean()) {
+      drain.releaseGrant();
     }
     return drain != null;
   }
@@ -145,16 +186,7 @@ public final class DrainLog implements SnapshotPart {
                 grant.getValue() <= endMs - BUDGET_PERIOD_MS
                     && Stream.ofNullable(drainById.get(grant.getKey()))
                         .noneMatch(drain -> drain.isGrantedAfter(publishedMs - BUDGET_PERIOD_MS)));
-    filterDrains(State.PENDING::equals)
-        .filter(drain -> publishedMs > drain.getRequest().timeMs() + DECISION_TIMEOUT_MS)
-        .forEach(
-            drain ->
-                endDrain(
-                    drain,
-                    State.REFUSED,
-                    "No complete window decided it within %d s; 'waveline doctor' says why."
-                        .formatted(DECISION_TIMEOUT_MS / 1000),
-                    publishedMs));
+    refuseOverdueRequests(publishedMs);
 
     // The localizer may have read its queries before the previous window granted one of them. It
     // counts that drain only if it is safe again, and only in the assessments of later requests.
@@ -187,6 +219,28 @@ public final class DrainLog implements SnapshotPart {
         }
       }
     }
+    objections =
+        isCurrentVersion.getAsBoolean() && uncountedIds.isEmpty() && !observations.isEmpty()
+            ? observations.getFirst().objections()
+            : null;
+  }
+
+  boolean refuseOverdueRequests(long timeMs) {
+    filterOverdueRequests(timeMs)
+        .forEach(
+            drain ->
+                endDrain(
+                    drain,
+                    State.REFUSED,
+                    "No complete window decided it within %d s; 'waveline doctor' says why."
+                        .formatted(DECISION_TIMEOUT_MS / 1000),
+                    timeMs));
+    return true;
+  }
+
+  private Stream<DrainProgress> filterOverdueRequests(long timeMs) {
+    return filterDrains(State.PENDING::equals)
+        .filter(drain -> timeMs > drain.getRequest().timeMs() + DECISION_TIMEOUT_MS);
   }
 
   private void grantWithinBudget(DrainProgress drain, String reason, long endMs, long publishedMs) {
@@ -265,6 +319,12 @@ public final class DrainLog implements SnapshotPart {
         .writeList(
             grantWindowMsById.entrySet(),
             (grant, output) -> output.writeString(grant.getKey()).writeLong(grant.getValue()));
+    if (objections != null) {
+      writer.writeList(
+          objections.entrySet(),
+          (objection, output) ->
+              output.writeString(objection.getKey()).writeString(objection.getValue()));
+    }
   }
 
   @Override
@@ -274,6 +334,7 @@ public final class DrainLog implements SnapshotPart {
     budget = DrainBudget.DEFAULT;
     budgetRevision = 0;
     lastOffset = 0;
+    objections = null;
     suspendedUntilMs = 0;
   }
 
@@ -288,6 +349,12 @@ public final class DrainLog implements SnapshotPart {
     suspendedUntilMs = reader.readLong();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       grantWindowMsById.put(reader.readString(), reader.readLong());
+    }
+    if (reader.getRemaining() > 0) {
+      objections = new LinkedHashMap<>();
+      for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+        objections.put(reader.readString(), reader.readString());
+      }
     }
   }
 }

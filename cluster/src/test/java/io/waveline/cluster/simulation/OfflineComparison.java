@@ -15,6 +15,7 @@ import io.waveline.window.WindowContext;
 import io.waveline.window.WindowMaintenance;
 import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AdvisoryFeed;
+import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.AlarmEvent;
 import io.waveline.window.verdict.AlarmFeed;
 import io.waveline.window.verdict.AlarmReason;
@@ -92,7 +93,8 @@ final class OfflineComparison {
           "the cluster published %s, but the acknowledged messages give %s",
           published,
           expected);
-      events.addAll(feed.apply(expected, result.verdict().alarmChanges()));
+      events.addAll(
+          feed.apply(expected, countDrains(result.verdict().alarmChanges(), cluster, expected)));
       advisories.addAll(advisoryFeed.apply(expected, result.verdict().advisoryChanges()));
       for (AlarmEvent event : cluster.publications.alarms) {
         if (event.reason() == AlarmReason.OPERATOR
@@ -119,6 +121,25 @@ final class OfflineComparison {
         publishedAdvisories,
         advisories);
     return comparedCount;
+  }
+
+  /** Drains are no input of a verdict, but withdraw an alarm's advice that its link is safe. */
+  private static List<AlarmChange> countDrains(
+      List<AlarmChange> changes, SimulatedCluster cluster, WindowLine window) {
+    return changes.stream()
+        .map(
+            change ->
+                cluster.publications.alarms.stream()
+                    .filter(event -> event.window().startMs() == window.startMs())
+                    .filter(event -> event.link().equals(change.link()))
+                    .map(AlarmEvent::drainReason)
+                    .filter(
+                        reason -> reason != null && reason.endsWith("The open drains are counted."))
+                    .filter(_ -> Boolean.TRUE.equals(change.safeToDrain()))
+                    .findFirst()
+                    .map(change::withObjection)
+                    .orElse(change))
+        .toList();
   }
 
   /**

@@ -3,6 +3,7 @@ package io.waveline.cluster.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Windows;
+import io.waveline.window.AnalysisSettings;
 import io.waveline.window.drain.Drain;
 import io.waveline.window.drain.Drain.State;
 import io.waveline.window.drain.DrainObservation;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DrainLogTest {
   private static final long HOUR_MS = 3_600_000;
@@ -157,6 +159,66 @@ class DrainLogTest {
   }
 
   @Test
+  void aWindowThatEndedBeforeARequestDoesNotDecideIt() {
+    clockMs += 3 * Windows.LENGTH_MS;
+    requestDrain("a", "west");
+
+    runWindows(3, Service.IN_SERVICE);
+    assertThat(getDrain("a").state()).isEqualTo(State.PENDING);
+
+    runWindows(1, Service.IN_SERVICE);
+    assertThat(getDrain("a").state()).isEqualTo(State.GRANTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsAGrantAfterAFlapUntilItExpiresOrIsReleased(boolean isReleased) {
+    activateCurrentVersion();
+    long expiresMs = grantDrain("a").expiresMs();
+    runWindows(5, Service.OUT_OF_SERVICE);
+    runWindows(65, Service.IN_SERVICE);
+    assertThat(getDrain("a").state()).isEqualTo(State.UNVERIFIED);
+
+    if (isReleased) {
+      apply(new Command.ReleaseDrain("a", clockMs));
+    }
+
+    assertThat(state.getDrains().listQueries(expiresMs)).hasSize(isReleased ? 0 : 1);
+    assertThat(state.getDrains().listQueries(expiresMs + 120_000)).isEmpty();
+    assertThat(getDrain("a").state()).isEqualTo(State.UNVERIFIED);
+  }
+
+  @Test
+  void refusesAnOverdueRequestWithoutAnyWindow() {
+    activateCurrentVersion();
+    grantDrain("a");
+    requestDrain("b", "west");
+    long timeoutMs = clockMs + DrainLog.DECISION_TIMEOUT_MS;
+    assertThat(state.getDrains().hasOverdueRequest(timeoutMs)).isFalse();
+    assertThat(state.getDrains().hasOverdueRequest(timeoutMs + 1)).isTrue();
+
+    apply(new Command.RefuseOverdueDrains(timeoutMs + 1));
+
+    assertThat(listStates("a", "b")).containsExactly(State.GRANTED, State.REFUSED);
+  }
+
+  @Test
+  void keepsTheObjectionsOfTheLatestWindowInASnapshot() {
+    activateCurrentVersion();
+    grantDrain("a");
+    Map<String, String> objections = Map.of("link-b", "Too few remain.");
+    commitWindow(
+        List.of(createObservation("a", Service.IN_SERVICE, null).withObjections(objections)));
+
+    ClusterState copy = new ClusterState();
+    copy.restoreSnapshot(state.encodeSnapshot());
+    commitWindow(List.of());
+
+    assertThat(copy.getDrains().getReservations(windowMs).objections()).isEqualTo(objections);
+    assertThat(state.getDrains().getReservations(windowMs).objections()).isNull();
+  }
+
+  @Test
   void aRestoreKeepsTheDrainsAndSuspendsGrantsUntilTheBudgetIsSet() {
     Drain drain = grantDrain("a");
     byte[] snapshot = state.encodeSnapshot();
@@ -205,6 +267,11 @@ class DrainLogTest {
     return state.apply(CommandCodec.decode(command.encode()));
   }
 
+  private void activateCurrentVersion() {
+    apply(new Command.Initialize(Fixtures.BLOB_HASH, AnalysisSettings.DEFAULT));
+    apply(new Command.ActivateAnalysis(AnalysisSettings.ANALYSIS_VERSION));
+  }
+
   private boolean requestDrain(String id, String... regions) {
     return requestLink(id, "link-" + id, regions);
   }
@@ -222,7 +289,7 @@ class DrainLogTest {
 
   private void runWindows(int windowCount, Service service) {
     for (int window = 0; window < windowCount; window++) {
-      List<DrainQuery> queries = state.getDrains().listQueries();
+      List<DrainQuery> queries = state.getDrains().listQueries(windowMs + Windows.LENGTH_MS);
       commitWindow(
           queries.stream()
               .map(query -> createObservation(query.id(), service, query.isPending() ? SAFE : null))

@@ -12,10 +12,14 @@ public final class PathlessLoad {
   /** By direction, upward first, and by switch: the bytes of a window at or below it. */
   private final double[][] subtreeBytes;
 
+  /** By switch, within its tier and then toward the next: 0 until the count is needed. */
+  private final int[][] nextHopCounts;
+
   /** Takes ownership of the arrays, which have by switch the bytes that it sends and receives. */
   public PathlessLoad(RoutingView routing, double[] sentBytes, double[] receivedBytes) {
     this.routing = routing;
     topology = routing.getTopology();
+    nextHopCounts = new int[2][topology.getSwitchCount()];
     subtreeBytes = new double[][] {sentBytes, receivedBytes};
     FabricLayout.of(topology).listSwitchesByTier().forEachOrdered(this::propagateUpward);
   }
@@ -36,24 +40,30 @@ public final class PathlessLoad {
 
   /** Returns the share of {@code egressLink} in the load of its source. */
   private double divideBytes(int egressLink, int direction) {
+    double bytes = subtreeBytes[direction][topology.getSourceDevice(egressLink)];
+    return bytes == 0 || !routing.isRouted(egressLink) ? 0 : bytes * computeShare(egressLink);
+  }
+
+  /** A hash selects a next hop, and then a member of its bundle. */
+  private double computeShare(int egressLink) {
     int device = topology.getSourceDevice(egressLink);
-    double bytes = subtreeBytes[direction][device];
-    return bytes == 0 || !routing.isRouted(egressLink)
-        ? 0
-        : bytes
-            / routing.listRoutedLinks(
-                    device, topology.getTier(topology.getTargetDevice(egressLink)))
-                .length;
+    int tier = topology.getTier(topology.getTargetDevice(egressLink));
+    int[] counts = nextHopCounts[tier - topology.getTier(device)];
+    if (counts[device] == 0) {
+      for (int link : routing.listRoutedLinks(device, tier)) {
+        counts[device] += topology.getBundles().getLeader(link) == link ? 1 : 0;
+      }
+    }
+    return 1.0 / counts[device] / topology.getBundles().expandLink(egressLink).length;
   }
 
   private void propagateUpward(int device) {
     if (subtreeBytes[0][device] + subtreeBytes[1][device] == 0) {
       return;
     }
-    int[] uplinks = routing.listRoutedLinks(device, topology.getTier(device) + 1);
-    for (int uplink : uplinks) {
+    for (int uplink : routing.listRoutedLinks(device, topology.getTier(device) + 1)) {
       for (double[] bytes : subtreeBytes) {
-        bytes[topology.getTargetDevice(uplink)] += bytes[device] / uplinks.length;
+        bytes[topology.getTargetDevice(uplink)] += bytes[device] * computeShare(uplink);
       }
     }
   }

@@ -40,8 +40,8 @@ public enum Statistic {
   /** The other {@link #UNSCORABLE} records that are no evidence, because a path is ambiguous. */
   AMBIGUOUS_UNSCORABLE,
   /**
-   * The octets of flows with an ambiguous path, by twice the rack switch, plus 1 if it receives
-   * them.
+   * The octets of flows with an ambiguous or untraceable path, by twice the rack switch, plus 1 if
+   * it receives them.
    */
   AMBIGUOUS_LOAD_BYTES,
   /** The sum of the squares of those flows' loads in MiB, with the same index. */
@@ -60,7 +60,9 @@ public enum Statistic {
   /** By {@link UnknownLoad#getCounterIndex}. */
   UNKNOWN_LOAD_BYTES,
   /** Outliers that name a member of a bundle, by exporter. */
-  REPORTED_MEMBERS;
+  REPORTED_MEMBERS,
+  /** Traced records that name a cable of a bundle or of a multihomed host, by directed link. */
+  NAMED_CABLE;
 
   @SuppressWarnings("EnumOrdinal")
   public long getKey(int index) {

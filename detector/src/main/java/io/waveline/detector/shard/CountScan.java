@@ -59,6 +59,7 @@ public final class CountScan {
   private final LabelScan labels;
   private final InterfaceScan interfaces;
   private final CableScan cables;
+  private final NamedCables namedCables;
   private final OutsideScan outside;
   private final TunnelScan tunnels;
   private final TrafficSample trafficSample = new TrafficSample();
@@ -117,6 +118,7 @@ public final class CountScan {
     outliers =
         new OutlierRecorder(context, masked, columns, traits, scorer, traced, retained.outliers);
     cables = new CableScan(context.topology(), traits, scorer, points, traced, masked);
+    namedCables = new NamedCables(context.topology(), chunks, traits, points, traced);
     interfaces =
         new InterfaceScan(
             context.topology(), chunks, traits, scorer, points, traced, retained.hopReports);
@@ -149,6 +151,7 @@ public final class CountScan {
     CounterMap statistics = interfaces.addStatistics(tally.finishStatistics());
     trafficSample.addStatistics(statistics);
     outside.addStatistics(statistics);
+    namedCables.addStatistics(statistics);
     excluded.addStatistics(statistics);
     labels.addStatistics(statistics);
     CountSummary summary = encoder.createSummary(statistics, retained.groups.createHistograms());
@@ -211,6 +214,7 @@ public final class CountScan {
       trafficSample.addChunk(chunks, traits);
       repetitions.scanChunk(chunks, traits);
       interfaces.scanChunk();
+      namedCables.scanChunk();
     }
     checkPaths(batch.size());
     packCounts(rowCount);
@@ -348,7 +352,8 @@ public final class CountScan {
     for (int flow = 0; flow < flowCount; flow++) {
       int row = traced.rows[flow];
       TraceStatus status = batch.getDataPaths().getStatus(flow);
-      if (status == TraceStatus.AMBIGUOUS && loadCounts[row] == 1) {
+      if ((status == TraceStatus.AMBIGUOUS || status == TraceStatus.UNTRACEABLE)
+          && loadCounts[row] == 1) {
         excluded.addAmbiguousLoad(flow);
       }
       if (excluded.containsRow(row)) {

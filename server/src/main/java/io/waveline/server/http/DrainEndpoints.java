@@ -112,8 +112,18 @@ public final class DrainEndpoints {
     if (findDrain(id).isEmpty()) {
       requireRecentWindow();
     }
-    if (!node.commit(
-        new Command.RequestDrain(new DrainRequest(id, target, body.reason, getClusterTimeMs())))) {
+    DrainRequest request =
+        node.query(
+            analyzer ->
+                new DrainRequest(
+                    id,
+                    target,
+                    body.reason,
+                    node.getPublication().getClusterTimeMs(),
+                    node.getPublication().isLive()
+                        ? null
+                        : analyzer.getState().getNextWindowStartMs()));
+    if (!node.commit(new Command.RequestDrain(request))) {
       throw new ConflictResponse(
           findDrain(id).isPresent()
               ? "drain '" + id + "' exists with another link"

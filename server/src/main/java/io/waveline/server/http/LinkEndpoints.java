@@ -3,7 +3,6 @@ package io.waveline.server.http;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
-import io.waveline.detector.DrainSafety;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.server.NodeAccess;
@@ -157,6 +156,7 @@ public final class LinkEndpoints {
     Optional<RoutingView> routing =
         Optional.ofNullable(snapshot.routing())
             .filter(view -> staleCause == null && view.getTopology().findLink(id) != Topology.NONE);
+    Optional<LinkExplanation> explanation = findExplanation(fabric.findWholeVerdict(), id);
     DrainStatus drain;
     if (fabric.pastWindow() != null) {
       drain = new DrainStatus(null, "Drain advice is given only for the present.");
@@ -164,8 +164,22 @@ public final class LinkEndpoints {
       drain = new DrainStatus(null, FabricHealth.formatStaleReason(staleCause));
     } else if (routing.isEmpty()) {
       drain = new DrainStatus(null, "No published window has the routes of this link.");
+    } else if (health.isDrained(id)
+        && routing.get().hasAnyRoute(routing.get().getTopology().findLink(id))) {
+      drain =
+          new DrainStatus(
+              null,
+              "It is drained already. One end keeps a route over it, which only traffic from outside the inventory could reach.");
     } else {
-      drain = describeDrain(routing.get(), id, health, snapshot.verdict());
+      long endMs = snapshot.recentWindows().getFirst().endMs();
+      drain =
+          DrainStatus.assessLink(
+              routing.get(),
+              id,
+              health::isImpaired,
+              findExplanation(snapshot.verdict(), id),
+              node.query(analyzer -> analyzer.getState().getDrains().getReservations(endMs)));
+      explanation = explanation.map(drain::restrictAdvice);
     }
     Optional<LinkLosses.Estimate> loss = LinkLosses.findDetectableLoss(node, snapshot, id);
     Responses.sendJson(
@@ -181,50 +195,13 @@ public final class LinkEndpoints {
                 .filter(advisory -> advisory.links().contains(id))
                 .toList(),
             routing.map(_ -> !health.isDrained(id)).orElse(null),
-            drain.isSafe,
-            drain.reason,
+            drain.isSafe(),
+            drain.reason(),
             loss.map(LinkLosses.Estimate::rate).orElse(null),
             loss.map(LinkLosses.Estimate::maxAgeS).orElse(null),
             snapshot.recentWindows().stream().findFirst().orElse(null),
-            findExplanation(fabric.findWholeVerdict(), id).orElse(null),
+            explanation.orElse(null),
             snapshot.verdict() != null && fabric.findWholeVerdict() == null));
-  }
-
-  private record DrainStatus(@Nullable Boolean isSafe, String reason) {}
-
-  private static DrainStatus describeDrain(
-      RoutingView routing, String id, FabricHealth health, @Nullable Verdict latest) {
-    if (health.isDrained(id) && routing.hasAnyRoute(routing.getTopology().findLink(id))) {
-      return new DrainStatus(
-          null,
-          "It is drained already. One end keeps a route over it, which only traffic from outside the inventory could reach.");
-    }
-    return adviseDrain(routing, id, health, latest)
-        .map(advice -> new DrainStatus(advice.isSafe(), advice.reason()))
-        .orElse(
-            new DrainStatus(
-                null,
-                (routing.getTopology().isHostLink(routing.getTopology().findLink(id))
-                        ? "The host would keep a healthy link. Check its load"
-                        : "At least two healthy links would remain. Check their load")
-                    + ": it is tracked only for links with evidence of a fault."));
-  }
-
-  /** Only the detector knows the loads, so its advice applies unless the routes alone decide. */
-  private static Optional<DrainSafety.Advice> adviseDrain(
-      RoutingView routing, String id, FabricHealth health, @Nullable Verdict latest) {
-    Topology topology = routing.getTopology();
-    return new DrainSafety(
-            routing, topology.findLink(id), other -> health.isImpaired(topology.getLinkId(other)))
-        .assessRoutes()
-        .or(() -> findExplanation(latest, id).flatMap(LinkEndpoints::getDrainAdvice));
-  }
-
-  private static Optional<DrainSafety.Advice> getDrainAdvice(LinkExplanation explanation) {
-    return Optional.ofNullable(explanation.drainReason())
-        .map(
-            reason ->
-                new DrainSafety.Advice(Boolean.TRUE.equals(explanation.safeToDrain()), reason));
   }
 
   private static Optional<LinkExplanation> findExplanation(@Nullable Verdict verdict, String id) {

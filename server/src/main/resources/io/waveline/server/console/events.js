@@ -189,6 +189,8 @@ export const createCaveat = (alarm) =>
     ? []
     : createElement("p", { class: "warning" }, `Caveat: ${alarm.caveat}`);
 
+const MAX_ADVICE_REQUEST_COUNT = 40;
+
 /**
  * An alarm's own drain advice predates later alarms and load, so the latest verdict's replaces it.
  * @type {(alarms: AlarmEvent[], cluster: ClusterStatus) => Promise<AlarmEvent[]>}
@@ -202,14 +204,27 @@ export async function replaceDrainAdvice(alarms, cluster) {
         : undefined;
   /** @type {Verdict | undefined} */
   const verdict = obstacle || alarms.length === 0 ? undefined : await getJson("windows/latest");
-  return alarms.map((alarm) => {
-    const latest = verdict?.details.links.find(({ link }) => link === alarm.link);
-    return {
-      ...alarm,
-      safe_to_drain: latest?.safe_to_drain,
-      drain_reason: obstacle ?? latest?.drain_reason ?? "See the link's page.",
-    };
-  });
+  let requestCount = 0;
+  return Promise.all(
+    alarms.map(async (alarm) => {
+      const explained = verdict?.details.links.find(({ link }) => link === alarm.link);
+      /** @type {{ safe_to_drain?: boolean, drain_reason?: string } | undefined} */
+      let latest = explained;
+      // A verdict does not count the granted drains, but the link's status does.
+      if (verdict !== undefined && explained?.safe_to_drain !== false) {
+        latest =
+          requestCount++ < MAX_ADVICE_REQUEST_COUNT
+            ? await getJson(`links/${encodeURIComponent(alarm.link)}`)
+            : undefined;
+        latest = latest?.safe_to_drain ? (explained ?? latest) : latest;
+      }
+      return {
+        ...alarm,
+        safe_to_drain: latest?.safe_to_drain,
+        drain_reason: obstacle ?? latest?.drain_reason ?? "See the link's page.",
+      };
+    }),
+  );
 }
 
 /** @type {(alarms: AlarmEvent[]) => Content} */

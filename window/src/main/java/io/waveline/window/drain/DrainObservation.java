@@ -1,6 +1,7 @@
 package io.waveline.window.drain;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param ignoredLinks the other faults that were known at the request, whose flows are not counted
  * @param safety present if the query was pending. It counts every granted drain, and every earlier
  *     pending one that this window found safe
+ * @param hasLaterFault true if a fault that began after the grant slows flows of {@code traffic}
+ * @param objections present in the first observation of a window. By link that the verdict calls
+ *     safe to drain: why it is not, once the drains are counted as they are for {@code safety}
  */
 public record DrainObservation(
     String id,
@@ -19,7 +23,38 @@ public record DrainObservation(
     boolean isFaultConfirmed,
     DrainTraffic traffic,
     List<String> ignoredLinks,
-    @Nullable Safety safety) {
+    @Nullable Safety safety,
+    @Nullable Map<String, String> objections,
+    @Nullable Boolean hasLaterFault) {
+  public DrainObservation(
+      String id,
+      Service service,
+      boolean isNamed,
+      boolean isFaultConfirmed,
+      DrainTraffic traffic,
+      List<String> ignoredLinks,
+      @Nullable Safety safety) {
+    this(id, service, isNamed, isFaultConfirmed, traffic, ignoredLinks, safety, null, null);
+  }
+
+  public DrainObservation withObjections(Map<String, String> reasonByLink) {
+    return new DrainObservation(
+        id,
+        service,
+        isNamed,
+        isFaultConfirmed,
+        traffic,
+        ignoredLinks,
+        safety,
+        reasonByLink,
+        hasLaterFault);
+  }
+
+  public DrainObservation withLaterFault() {
+    return new DrainObservation(
+        id, service, isNamed, isFaultConfirmed, traffic, ignoredLinks, safety, objections, true);
+  }
+
   /** Whether the link carries traffic. */
   public enum Service {
     IN_SERVICE,
@@ -28,7 +63,7 @@ public record DrainObservation(
     NOT_IN_INVENTORY
   }
 
-  /** {@code isLoadKnown} is false if the window lacks records or routes of the link. */
+  /** {@code isLoadKnown} is false if the window lacks records or routes that the decision needs. */
   public record Safety(boolean isSafe, String reason, boolean isLoadKnown) {
     public Safety(boolean isSafe, String reason) {
       this(isSafe, reason, true);

@@ -46,6 +46,12 @@ public final class DrainProgress {
   private int pendingWindowCount;
   private int unknownLoadWindowCount;
 
+  /** True if a window of {@link #after} had {@link DrainObservation#hasLaterFault}. */
+  private @Nullable Boolean hasLaterFault;
+
+  /** True if the grant was released after the drain had ended. */
+  private @Nullable Boolean isGrantReleased;
+
   @JsonCreator
   public DrainProgress(@JsonProperty("request") DrainRequest request) {
     this.request = request;
@@ -62,6 +68,23 @@ public final class DrainProgress {
 
   public boolean isGrantedAfter(long timeMs) {
     return grantedMs != null && grantedMs > timeMs;
+  }
+
+  /**
+   * Returns whether the link may be or go out of service at {@code timeMs}. An outage for another
+   * reason can take a drain to its end before its holder has used the grant.
+   */
+  public boolean isReserving(long timeMs) {
+    return state.isOpen()
+        ? state != State.PENDING
+        : state != State.RELEASED
+            && state != State.EXPIRED
+            && isGrantReleased == null
+            && isGrantedAfter(timeMs - GRANT_VALIDITY_MS - EXPIRY_MARGIN_MS);
+  }
+
+  public void releaseGrant() {
+    isGrantReleased = true;
   }
 
   public void markChanged(long newOffset, long timeMs) {
@@ -149,7 +172,8 @@ public final class DrainProgress {
           .ifPresent(conclusion -> changeState(conclusion.state(), conclusion.detail()));
     } else if (outcome == null) {
       after = after.addTraffic(observation.traffic());
-      outcome = createVerifier().assessDrain(after).orElse(null);
+      hasLaterFault = hasLaterFault != null ? hasLaterFault : observation.hasLaterFault();
+      outcome = createVerifier().assessDrain(after, hasLaterFault != null).orElse(null);
     }
   }
 
@@ -163,7 +187,7 @@ public final class DrainProgress {
   }
 
   public DrainQuery toQuery() {
-    return new DrainQuery(request.id(), request.target(), state == State.PENDING, ignoredLinks);
+    return new DrainQuery(request.id(), request.target(), state, grantedMs, ignoredLinks);
   }
 
   public Drain toDrain() {

@@ -4,9 +4,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An open drain, of which the localizer is to give a {@link DrainObservation}.
+ * A drain that is open or whose grant is still valid, of which the localizer is to give a {@link
+ * DrainObservation}.
  *
  * @param ignoredLinks the {@link DrainObservation#ignoredLinks} of its first observation, if any
  */
 public record DrainQuery(
-    String id, DrainTarget target, boolean isPending, @Nullable List<String> ignoredLinks) {}
+    String id,
+    DrainTarget target,
+    Drain.State state,
+    @Nullable Long grantedMs,
+    @Nullable List<String> ignoredLinks) {
+  public boolean isPending() {
+    return state == Drain.State.PENDING;
+  }
+}

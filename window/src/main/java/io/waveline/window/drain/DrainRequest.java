@@ -1,4 +1,24 @@
 package io.waveline.window.drain;
 
-/** A request to drain a link. {@code timeMs} is the cluster's wall clock when it arrived. */
-public record DrainRequest(String id, DrainTarget target, String reason, long timeMs) {}
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to drain a link.
+ *
+ * @param timeMs the cluster's wall clock when it arrived
+ * @param replayedMs present if the cluster replays a dataset, whose windows do not follow that
+ *     clock: the end of the latest window at the request
+ */
+public record DrainRequest(
+    String id, DrainTarget target, String reason, long timeMs, @Nullable Long replayedMs) {
+  public DrainRequest(String id, DrainTarget target, String reason, long timeMs) {
+    this(id, target, reason, timeMs, null);
+  }
+
+  /**
+   * Returns whether the request arrived before the end of the window that ends at {@code endMs}.
+   */
+  public boolean precedesWindowEnd(long endMs) {
+    return (replayedMs == null ? timeMs : replayedMs) < endMs;
+  }
+}

@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The cable of a drain, which stays the same when the inventory changes its id or its ifindex.
+ * The cable of a drain, which stays the same when the inventory changes its id, its ifindex or its
+ * devices' names.
  *
  * @param device the upper end, because the ifindexes of a host need not differ
  */
@@ -25,22 +26,43 @@ public record DrainTarget(
             .toList());
   }
 
-  /**
-   * Returns the link between the two devices that has the id, or else the ifindex, or else none.
-   */
+  /** Returns the cable, even if one or both of its devices have another name, or else none. */
   public int findLink(Topology topology) {
-    int source = topology.findDevice(device);
-    int target = topology.findDevice(peer);
+    int upper = topology.findDevice(device);
+    int lower = topology.findDevice(peer);
+    if (upper != Topology.NONE && lower != Topology.NONE) {
+      return selectLink(
+          topology,
+          topology
+              .listEgressLinks(upper)
+              .filter(egress -> topology.getTargetDevice(egress) == lower));
+    }
+    if (upper != Topology.NONE) {
+      int egress = topology.findEgressLink(upper, ifindex);
+      return egress == Topology.NONE ? Topology.NONE : egress >> 1;
+    }
+    int sameId = topology.findLink(link);
+    if (sameId != Topology.NONE
+        && topology.getSourceIfindex(2 * sameId + 1) == ifindex
+        && (lower == Topology.NONE || topology.getSourceDevice(2 * sameId) == lower)) {
+      return sameId;
+    }
+    // Different switches often use the same ifindex for one neighbor.
+    return lower != Topology.NONE
+            && topology.listEgressLinks(lower).map(topology::getTargetDevice).distinct().count()
+                == 1
+        ? selectLink(topology, topology.listEgressLinks(lower).map(egress -> egress ^ 1))
+        : Topology.NONE;
+  }
+
+  /** Returns the one of {@code downlinks} that has the id, or else the ifindex, or else none. */
+  private int selectLink(Topology topology, IntStream downlinks) {
     int match = Topology.NONE;
-    for (int port = 0; source != Topology.NONE && port < topology.getPortCount(source); port++) {
-      int egress = topology.getEgressLink(source, port);
-      if (topology.getTargetDevice(egress) != target) {
-        continue;
+    for (int downlink : downlinks.toArray()) {
+      if (topology.getLinkId(downlink >> 1).equals(link)) {
+        return downlink >> 1;
       }
-      if (topology.getLinkId(egress >> 1).equals(link)) {
-        return egress >> 1;
-      }
-      match = topology.getSourceIfindex(egress) == ifindex ? egress >> 1 : match;
+      match = topology.getSourceIfindex(downlink) == ifindex ? downlink >> 1 : match;
     }
     return match;
   }

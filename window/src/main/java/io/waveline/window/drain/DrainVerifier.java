@@ -75,7 +75,20 @@ final class DrainVerifier {
         && isHealthy(before.link(), before.link().getExpectedRate(band), MAX_HEALTHY_EXCESS);
   }
 
-  Optional<Outcome> assessDrain(DrainTraffic drained) {
+  /** {@code hasLaterFault} is whether another fault has added slow flows to {@code drained}. */
+  Optional<Outcome> assessDrain(DrainTraffic drained, boolean hasLaterFault) {
+    return compareTraffic(drained)
+        .map(
+            outcome ->
+                hasLaterFault && outcome.undoAdvised()
+                    ? createOutcome(
+                        Result.INCONCLUSIVE,
+                        "Another fault began after the grant, and may be what slows the traffic.",
+                        drained.sumCounts())
+                    : outcome);
+  }
+
+  private Optional<Outcome> compareTraffic(DrainTraffic drained) {
     if (drained.windowCount() < MIN_DRAINED_WINDOW_COUNT) {
       return Optional.empty();
     }

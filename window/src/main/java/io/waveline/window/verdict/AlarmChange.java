@@ -43,6 +43,14 @@ public record AlarmChange(
         caveat);
   }
 
+  /** Returns this change as not safe to drain, in its explanation too. */
+  public AlarmChange withObjection(String newDrainReason) {
+    AlarmChange change = withDrainSafety(false, newDrainReason);
+    return explanation == null
+        ? change
+        : change.withExplanation(explanation.withDrainSafety(false, newDrainReason));
+  }
+
   public AlarmChange withDrainSafety(boolean isSafe, String newDrainReason) {
     return new AlarmChange(
         link, reason, evidence, isSafe, newDrainReason, symptom, onsetMs, explanation, caveat);

@@ -46,7 +46,13 @@ final class DrainVerifierTest {
                 _ -> new DrainVerifier(drawEarlierTraffic(recordCount, rate, earlierRate), isNamed))
             .map(
                 verifier ->
-                    runTrial(0, 0, 4 * recordCount, laterRate, verifier::assessDrain).result())
+                    runTrial(
+                            0,
+                            0,
+                            4 * recordCount,
+                            laterRate,
+                            drained -> verifier.assessDrain(drained, false))
+                        .result())
             .toList();
 
     assertThat(Collections.frequency(results, expected))

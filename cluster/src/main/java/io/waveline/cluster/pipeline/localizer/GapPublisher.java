@@ -76,7 +76,8 @@ final class GapPublisher {
     services
         .stateLog()
         .propose(
-            new Command.CommitGap(attempt, startMs, searchedMs, services.loop().getWallClockMs()),
+            new Command.CommitGap(
+                attempt, startMs, searchedMs, DrainTimer.getClusterTimeMs(services)),
             result -> {
               if (result == CommandResult.UNKNOWN && state.getAttempt() == attempt) {
                 services.loop().schedule(NodeServices.TICK_MS, () -> proposeGap(startMs));

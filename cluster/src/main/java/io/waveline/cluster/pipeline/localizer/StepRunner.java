@@ -330,7 +330,8 @@ final class StepRunner {
     }
 
     window.logProgress("summary", summaries.stream().mapToLong(summary -> summary.length).sum());
-    List<DrainQuery> drains = services.state().getDrains().listQueries();
+    List<DrainQuery> drains =
+        services.state().getDrains().listQueries(window.getStartMs() + Windows.LENGTH_MS);
     offload(
         window.getStartMs(),
         () -> {

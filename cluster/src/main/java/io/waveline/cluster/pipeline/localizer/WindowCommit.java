@@ -14,8 +14,10 @@ import io.waveline.storage.blob.BlobStore;
 import io.waveline.storage.segment.SegmentContent;
 import io.waveline.storage.segment.StoredSegment;
 import io.waveline.window.drain.DrainObservation;
+import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.Verdict;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -212,12 +214,12 @@ final class WindowCommit {
         new Command.CommitWindow(
             attempt,
             stepOutput.verdict().window(),
-            stepOutput.verdict().alarmChanges(),
+            stepOutput.verdict().alarmChanges().stream().map(this::countDrains).toList(),
             stepOutput.verdict().advisoryChanges(),
             stepOutput.checkpoint().hash(),
             stepOutput.encodedVerdict().hash(),
             encodedManifest.hash(),
-            services.loop().getWallClockMs());
+            DrainTimer.getClusterTimeMs(services));
     services
         .stateLog()
         .propose(
@@ -233,6 +235,14 @@ final class WindowCommit {
                 services.loop().schedule(RETRY_DELAY_MS, this::resume);
               }
             });
+  }
+
+  /** A verdict does not depend on drains, but the advice of a published alarm must. */
+  private AlarmChange countDrains(AlarmChange change) {
+    Map<String, String> objections =
+        drainObservations.isEmpty() ? null : drainObservations.getFirst().objections();
+    String reason = objections == null ? null : objections.get(change.link());
+    return reason == null || change.reason() != null ? change : change.withObjection(reason);
   }
 
   private void resume() {

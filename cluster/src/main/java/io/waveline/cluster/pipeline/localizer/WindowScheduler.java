@@ -45,6 +45,7 @@ public final class WindowScheduler {
   private final Assignment assignment;
   private final SenderTracker senders;
   private final RouteFeedTimer routeFeeds;
+  private final DrainTimer drains;
   private final GapPublisher gaps;
   private final BacklogSkipper skipper;
   private final Deque<WindowCommit> frozenWindows = new ArrayDeque<>();
@@ -81,6 +82,7 @@ public final class WindowScheduler {
             assignment.attempt(),
             state.getSenders(),
             RouteFeedTimer.selectSenderDelays(assignment.senderDelays()));
+    this.drains = new DrainTimer(services);
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
     this.speeds = new SpeedComparison(services, root, assignment.attempt());
     this.loads = new LoadTracker(services.loop(), root, assignment);
@@ -136,6 +138,7 @@ public final class WindowScheduler {
     senders.advanceTime(TICK_MS);
     long startMs = findOpenWindowMs();
     routeFeeds.onTick(startMs);
+    drains.onTick();
     if (ownersAnswered && services.membership().isReady()) {
       senders.advanceGracePeriods(TICK_MS);
       if (startMs != NO_WINDOW) {

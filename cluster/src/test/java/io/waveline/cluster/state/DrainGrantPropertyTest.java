@@ -1,0 +1,216 @@
+package io.waveline.cluster.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.cluster.state.RandomFabric.Cable;
+import io.waveline.cluster.state.RandomFabric.Loads;
+import io.waveline.cluster.state.RandomFabric.Node;
+import io.waveline.fabric.SamplingMode;
+import io.waveline.window.drain.Drain;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Executes every grant against the true loads and cabling of a {@link RandomFabric}. */
+@Tag("integration")
+final class DrainGrantPropertyTest {
+  private static final int FIRST_SEED = Integer.getInteger("drains.firstSeed", 1);
+  private static final int SEED_COUNT = Integer.getInteger("drains.seedCount", 40);
+  private static final int REQUEST_COUNT = 14;
+
+  /** The links of valid grants, which may go out of service at any time. */
+  private final Set<Cable> grantedCables = new HashSet<>();
+
+  private final Set<Cable> maintainedCables = new HashSet<>();
+  private Random random;
+  private RandomFabric fabric;
+  private DrainRun run;
+
+  static IntStream listSeeds() {
+    return IntStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void noGrantDisconnectsAHostOrFillsALink(int seed) {
+    random = createRandom(seed);
+    fabric = new RandomFabric(random, random.nextDouble(0.3, 0.8));
+    run =
+        new DrainRun(
+            fabric, createRandom(-seed), seed % 4 == 0 ? SamplingMode.PACKET : SamplingMode.FLOW);
+    Node focus = selectElement(fabric.racks);
+    addStandingConditions(focus);
+    run.updateRoutes();
+    run.runWindows(20);
+
+    for (int request = 0; request < REQUEST_COUNT; request++) {
+      Cable cable = selectCable(focus);
+      Drain drain = run.requestDrain(cable);
+      if (drain.state() == Drain.State.GRANTED) {
+        assertThat(findHarm(cable, 1)).as("%s: %s", cable.id(), drain.detail()).isEmpty();
+        grantedCables.add(cable);
+        useGrant(cable);
+      } else if (random.nextInt(6) == 0) {
+        addEvent(focus);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FLOW", "PACKET"})
+  void grantsTheSafeRequestsOfHealthyFabrics(SamplingMode mode) {
+    List<Drain> safeRequests = new ArrayList<>();
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 4; seed++) {
+      random = createRandom(seed);
+      fabric = new RandomFabric(random, 0.4);
+      run = new DrainRun(fabric, createRandom(-seed), mode);
+      run.updateRoutes();
+      run.runWindows(12);
+      for (int request = 0; request < REQUEST_COUNT; request++) {
+        Cable cable = selectElement(fabric.cables);
+        Drain drain = run.requestDrain(cable);
+        run.log.releaseDrain(new Command.ReleaseDrain(drain.id(), run.getTimeMs()));
+        // A switch has at most two cables within its tier, and must keep two.
+        if (cable.trunk().lower.tier < cable.trunk().upper.tier && findHarm(cable, 0.7).isEmpty()) {
+          safeRequests.add(drain);
+        }
+      }
+    }
+
+    assertThat(safeRequests).hasSizeGreaterThan(50);
+    assertThat(safeRequests)
+        .filteredOn(drain -> drain.state() != Drain.State.GRANTED)
+        .map(Drain::detail)
+        .hasSizeLessThanOrEqualTo(safeRequests.size() / 20);
+  }
+
+  /** The first draws of {@link Random} are alike for small seeds. */
+  private static Random createRandom(int seed) {
+    return new Random(new Random(seed).nextLong());
+  }
+
+  private void addStandingConditions(Node focus) {
+    run.reportsMembers = random.nextInt(4) > 0;
+    if (random.nextInt(3) == 0) {
+      run.burstPeriods.put(focus, 2 + random.nextInt(11));
+    }
+    switch (random.nextInt(8)) {
+      case 0 -> {
+        run.unstatedNodes.add(focus);
+        focus.trunks.stream().map(trunk -> trunk.lower).forEach(run.unstatedNodes::add);
+      }
+      case 1, 2 ->
+          fabric.hosts.stream().filter(_ -> random.nextInt(3) > 0).forEach(run.unstatedNodes::add);
+      default -> {}
+    }
+    // A dead member must show in some record.
+    for (Cable cable : fabric.cables) {
+      Node lower = cable.trunk().lower;
+      boolean hasSibling = lower.tier == 0 ? lower.portCount > 1 : cable.trunk().cables.size() > 1;
+      if (run.reportsMembers
+          && lower.tier <= 1
+          && hasSibling
+          && random.nextInt(8) == 0
+          && findHarm(cable, 0.9).isEmpty()
+          && !cable
+              .trunk()
+              .listWorkingCables(run.downCables)
+              .equals(lower.tier == 0 ? List.of() : List.of(cable))) {
+        run.downCables.add(cable);
+      }
+    }
+  }
+
+  /** Most requests are near one rack, where the grants affect each other. */
+  private Cable selectCable(Node focus) {
+    Node neighbor = selectElement(focus.trunks).getPeer(focus);
+    return switch (random.nextInt(5)) {
+      case 0 -> selectElement(fabric.cables);
+      case 1, 2 -> selectElement(selectElement(neighbor.trunks).cables);
+      default -> selectElement(selectElement(focus.trunks).cables);
+    };
+  }
+
+  private void useGrant(Cable cable) {
+    int choice = random.nextInt(8);
+    if (choice < 4 && run.downCables.add(cable)) {
+      run.updateRoutes();
+      if (choice == 0) {
+        // A flap takes the drain to its end, and the grant stays valid.
+        run.runWindows(5);
+        run.downCables.remove(cable);
+        run.updateRoutes();
+        run.runWindows(24);
+      }
+    }
+  }
+
+  private void addEvent(Node focus) {
+    switch (random.nextInt(4)) {
+      case 0 -> run.markRoutesUnknown(selectElement(fabric.racks));
+      case 1 -> run.startMaintenance(null, selectElement(fabric.racks).name);
+      case 2 -> {
+        Cable cable = selectCable(focus);
+        if (findHarm(cable, 0.9).isEmpty()) {
+          maintainedCables.add(cable);
+          run.startMaintenance(cable.id(), null);
+        }
+      }
+      default -> {
+        run.downCables.addAll(grantedCables);
+        run.updateRoutes();
+        run.runWindows(4);
+        run.clockOffsetMs += 900_000;
+        run.renameHosts("." + run.getTimeMs());
+      }
+    }
+    run.runWindows(1);
+  }
+
+  /**
+   * Returns what the loss of {@code cable} does after that of the granted links, with and without
+   * those in maintenance.
+   */
+  private List<String> findHarm(Cable cable, double maxUtilization) {
+    List<String> harms = new ArrayList<>();
+    for (Set<Cable> otherCables : List.of(Set.<Cable>of(), maintainedCables)) {
+      Set<Cable> downCables = new HashSet<>(run.downCables);
+      downCables.addAll(grantedCables);
+      downCables.addAll(otherCables);
+      Loads before = fabric.computeLoads(downCables);
+      downCables.add(cable);
+      Loads after = fabric.computeLoads(downCables);
+      if (after.lostDemands().size() > before.lostDemands().size()) {
+        harms.add("hosts are disconnected");
+      }
+      after
+          .utilizations()
+          .forEach(
+              (channel, utilization) -> {
+                double earlier = before.utilizations().getOrDefault(channel, 0.0);
+                if (utilization > Math.max(maxUtilization, earlier + 1e-6)) {
+                  harms.add(
+                      "%s from %s to %s goes from %.2f to %.2f"
+                          .formatted(
+                              channel.cable().id(),
+                              channel.sender().name,
+                              channel.cable().trunk().getPeer(channel.sender()).name,
+                              earlier,
+                              utilization));
+                }
+              });
+    }
+    return harms;
+  }
+
+  private <T> T selectElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}

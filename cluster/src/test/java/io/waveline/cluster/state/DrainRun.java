@@ -1,0 +1,263 @@
+package io.waveline.cluster.state;
+
+import io.waveline.cluster.state.RandomFabric.Cable;
+import io.waveline.cluster.state.RandomFabric.Demand;
+import io.waveline.cluster.state.RandomFabric.Node;
+import io.waveline.cluster.state.RandomFabric.Trunk;
+import io.waveline.common.Windows;
+import io.waveline.detector.shard.CounterPool;
+import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.WindowWorker;
+import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Prefix;
+import io.waveline.fabric.SamplingMode;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.Ecmp;
+import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.flow.FlowMessageWriter;
+import io.waveline.flow.FlowRecord;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.Maintenance;
+import io.waveline.window.WindowContext;
+import io.waveline.window.WindowMaintenance;
+import io.waveline.window.drain.Drain;
+import io.waveline.window.drain.DrainRequest;
+import io.waveline.window.drain.DrainTarget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+
+/**
+ * Feeds the records and routes of a {@link RandomFabric} to the detector and a {@link DrainLog}.
+ */
+final class DrainRun {
+  private static final long START_MS = 1_800_000_000_000L;
+  private static final int RECORDS_PER_SECOND = 300;
+  private static final int PACKET_BYTES = 1500;
+  private static final int FLOW_SAMPLING_INTERVAL = 16;
+
+  /** The share of its bytes that a rack with bursts exports in them. */
+  private static final double BURST_SHARE = 0.9;
+
+  /** The cables that carry nothing. Call {@link #updateRoutes} after a change. */
+  final Set<Cable> downCables = new HashSet<>();
+
+  /** The switches whose routes the feed leaves out, and the hosts to which it has none. */
+  final Set<Node> unstatedNodes = new HashSet<>();
+
+  /** By rack that exports in bursts: their period in windows. */
+  final Map<Node, Integer> burstPeriods = new HashMap<>();
+
+  final DrainLog log = new ClusterState().getDrains();
+
+  /** Whether records have the ifindex of a bundle's member, and not of the bundle. */
+  boolean reportsMembers = true;
+
+  /** How far the times of the drains are ahead of those of the records. */
+  long clockOffsetMs;
+
+  private final RandomFabric fabric;
+  private final Random random;
+  private final SamplingMode mode;
+  private final double bytesPerRecord;
+  private final double[] cumulativeGbps;
+  private final RoutingHistory history = new RoutingHistory();
+  private final CounterPool pool = new CounterPool();
+  private final List<RouteUpdate> pendingUpdates = new ArrayList<>();
+  private final List<Maintenance> maintenance = new ArrayList<>();
+  private final Map<Node, Map<Node, List<Trunk>>> routesByHost = new HashMap<>();
+  private final Map<Node, Long> sequences = new HashMap<>();
+  private final Map<Node, List<FlowRecord>> deferredRecords = new HashMap<>();
+  private Topology topology;
+  private Topology previousTopology;
+  private byte[] checkpoint = {};
+  private int windowIndex;
+  private int requestCount;
+
+  DrainRun(RandomFabric fabric, Random random, SamplingMode mode) {
+    this.fabric = fabric;
+    this.random = random;
+    this.mode = mode;
+    cumulativeGbps = fabric.demands.stream().mapToDouble(Demand::gbps).toArray();
+    Arrays.parallelPrefix(cumulativeGbps, Double::sum);
+    bytesPerRecord = cumulativeGbps[cumulativeGbps.length - 1] * 1e9 / 8 / RECORDS_PER_SECOND;
+    renameHosts("");
+    previousTopology = topology;
+    log.setBudget(new Command.SetDrainBudget(0, new DrainBudget(1_000, Map.of())));
+  }
+
+  void renameHosts(String suffix) {
+    int interval =
+        mode == SamplingMode.PACKET
+            ? (int) (bytesPerRecord / PACKET_BYTES)
+            : FLOW_SAMPLING_INTERVAL;
+    topology = fabric.createTopology(mode, interval, suffix);
+  }
+
+  long getTimeMs() {
+    return getWindowStartMs() + clockOffsetMs;
+  }
+
+  private long getWindowStartMs() {
+    return START_MS + windowIndex * Windows.LENGTH_MS;
+  }
+
+  /** No route of the feed shows the state of a host's cable. */
+  void updateRoutes() {
+    long timeMs = windowIndex == 0 ? START_MS - 600_000 : getWindowStartMs() + 2_500;
+    Set<Cable> routedAround = new HashSet<>(downCables);
+    routedAround.removeIf(cable -> cable.trunk().lower.tier == 0);
+    for (Node host : fabric.hosts) {
+      Map<Node, List<Trunk>> routes = fabric.computeRoutes(host, routedAround);
+      routesByHost.put(host, routes);
+      for (Node node : fabric.switches) {
+        if (!unstatedNodes.contains(node) && !(node.tier > 1 && unstatedNodes.contains(host))) {
+          pendingUpdates.add(
+              new RouteUpdate(
+                  timeMs,
+                  node.name,
+                  Prefix.ofAddress(host.getAddress()),
+                  routes.getOrDefault(node, List.of()).stream()
+                      .filter(trunk -> trunk.lower.tier > 0)
+                      .mapToInt(trunk -> trunk.getIfindex(node))
+                      .toArray()));
+        }
+      }
+    }
+  }
+
+  void markRoutesUnknown(Node node) {
+    unstatedNodes.add(node);
+    pendingUpdates.add(
+        RouteUpdate.createMark(RouteUpdate.Kind.UNKNOWN, getWindowStartMs() + 2_500, node.name));
+  }
+
+  void startMaintenance(String link, String device) {
+    long startMs = getWindowStartMs();
+    maintenance.add(new Maintenance("", link, device, null, "test", startMs, startMs + 36_000_000));
+  }
+
+  /** Runs windows until the request is decided. */
+  Drain requestDrain(Cable cable) {
+    String id = "D" + ++requestCount;
+    DrainTarget target = DrainTarget.of(topology, topology.findLink(cable.id()));
+    log.addRequest(new DrainRequest(id, target, "test", getTimeMs()));
+    while (log.findDrain(id).orElseThrow().state() == Drain.State.PENDING) {
+      runWindows(1);
+    }
+    return log.findDrain(id).orElseThrow();
+  }
+
+  void runWindows(int count) {
+    for (int window = 0; window < count; window++) {
+      AnalysisSettings settings = AnalysisSettings.DEFAULT;
+      long startMs = getWindowStartMs();
+      history.apply(RouteBatch.of(List.copyOf(pendingUpdates), settings.getRoutingToMs(startMs)));
+      pendingUpdates.clear();
+      WindowContext context =
+          WindowContext.create(startMs, topology, previousTopology, history, settings)
+              .withMaintenance(WindowMaintenance.selectPeriods(maintenance, startMs, settings));
+      Localizer localizer = new Localizer(context, checkpoint);
+      WindowWorker worker = new WindowWorker(context, pool);
+      worker.setModel(localizer.getModel());
+      for (int second = 0; second < 5; second++) {
+        exportSecond(startMs + 1000L * second, second == 0).forEach(worker::addBatch);
+      }
+      while (!localizer.isDone()) {
+        localizer.accept(List.of(worker.answer(localizer.getQuery())));
+      }
+      windowIndex++;
+      long endMs = getTimeMs();
+      log.advanceWindow(localizer.observeDrains(log.listQueries(endMs)), endMs, endMs);
+      checkpoint = localizer.getResult().checkpoint();
+      previousTopology = topology;
+    }
+  }
+
+  private List<byte[]> exportSecond(long timeMs, boolean isWindowStart) {
+    Map<Node, List<FlowRecord>> recordsByRack = new HashMap<>();
+    for (int count = 0; count < RECORDS_PER_SECOND; count++) {
+      double draw = random.nextDouble(cumulativeGbps[cumulativeGbps.length - 1]);
+      Demand demand = fabric.demands.get(-1 - Arrays.binarySearch(cumulativeGbps, draw));
+      List<Trunk> trunks = RandomFabric.listWorkingTrunks(demand.source(), downCables);
+      Trunk ingress = trunks.isEmpty() ? null : trunks.get(random.nextInt(trunks.size()));
+      if (ingress != null && routesByHost.get(demand.destination()).containsKey(ingress.upper)) {
+        boolean isDeferred =
+            burstPeriods.containsKey(ingress.upper) && random.nextDouble() < BURST_SHARE;
+        (isDeferred ? deferredRecords : recordsByRack)
+            .computeIfAbsent(ingress.upper, _ -> new ArrayList<>())
+            .add(createRecord(demand, ingress, timeMs));
+      }
+    }
+    List<byte[]> messages = new ArrayList<>();
+    for (Node rack : fabric.racks) {
+      List<FlowRecord> records = recordsByRack.computeIfAbsent(rack, _ -> new ArrayList<>());
+      if (isWindowStart
+          && deferredRecords.containsKey(rack)
+          && windowIndex % burstPeriods.get(rack) == 0) {
+        records.addAll(deferredRecords.remove(rack));
+      }
+      for (int first = 0; first < records.size(); first += 25) {
+        List<FlowRecord> part = records.subList(first, Math.min(records.size(), first + 25));
+        FlowMessageWriter writer = new FlowMessageWriter();
+        writer.start(rack.getAddress(), 0, sequences.getOrDefault(rack, 0L), timeMs);
+        part.forEach(writer::addRecord);
+        sequences.merge(rack, (long) part.size(), Long::sum);
+        messages.add(writer.finish().toByteArray());
+      }
+    }
+    return messages;
+  }
+
+  private FlowRecord createRecord(Demand demand, Trunk ingress, long timeMs) {
+    Node rack = ingress.upper;
+    FlowKey key =
+        new FlowKey(
+            demand.source().getAddress(),
+            demand.destination().getAddress(),
+            1024 + random.nextInt(60_000),
+            443,
+            6);
+    List<Trunk> nextHops = routesByHost.get(demand.destination()).get(rack);
+    int hash = Ecmp.computeHash(EcmpHash.MURMUR3, rack.index, key);
+    FlowRecord record = new FlowRecord().setAddresses(key.source(), key.destination());
+    record.sourcePort = key.sourcePort();
+    record.destinationPort = key.destinationPort();
+    record.protocol = key.protocol();
+    record.ingressIfindex = reportIfindex(rack, ingress);
+    record.egressIfindex =
+        reportIfindex(rack, nextHops.get(Ecmp.selectMember(hash, nextHops.size())));
+    record.timeResolutionUs = FlowRecord.MICROSECONDS;
+    record.endUs = 1000 * (timeMs - random.nextInt(1000));
+    record.startUs = record.endUs;
+    record.tcpFlags = FlowRecord.TCP_ACK;
+    record.octets = PACKET_BYTES;
+    record.packets = 1;
+    if (mode == SamplingMode.FLOW) {
+      double scale = random.nextDouble(0.5, 1.5);
+      record.tcpFlags = 0x1b;
+      record.octets = (long) (scale * bytesPerRecord / FLOW_SAMPLING_INTERVAL);
+      record.packets = 2 + record.octets / PACKET_BYTES;
+      record.startUs -= (long) (20_000 * scale * Math.exp(0.3 * random.nextGaussian()));
+    }
+    return record;
+  }
+
+  private int reportIfindex(Node rack, Trunk trunk) {
+    List<Cable> cables = trunk.listWorkingCables(downCables);
+    if (cables.isEmpty()) {
+      return 0;
+    }
+    return reportsMembers
+        ? cables.get(random.nextInt(cables.size())).getIfindex(rack)
+        : trunk.getIfindex(rack);
+  }
+}

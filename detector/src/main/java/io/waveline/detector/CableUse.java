@@ -1,0 +1,84 @@
+package io.waveline.detector;
+
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.Statistic;
+import io.waveline.fabric.Topology;
+import io.waveline.window.drain.DrainObservation.Service;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * What one window shows of the cables of bundles and of multihomed hosts, whose state no route has.
+ * Only a record that names a cable shows its use: a traced path may end at a dead one.
+ */
+final class CableUse {
+  /** An idle cable has less than this share of the records of its busiest sibling. */
+  private static final double MAX_IDLE_SHARE = 0.05;
+
+  /** The records of that sibling from which the lack of any is no chance. */
+  private static final double MIN_ACTIVE_COUNT = 8;
+
+  private final Observation observation;
+  private final Topology topology;
+  private final BitSet upLinks;
+
+  /** By directed link; empty if no link is redundant. */
+  private final long[] recordCounts;
+
+  /** {@code upLinks} are those whose port counters of this window show a working port. */
+  CableUse(Observation observation, CounterMap statistics, BitSet upLinks) {
+    this.observation = observation;
+    this.upLinks = upLinks;
+    topology = observation.getTopology();
+    recordCounts = new long[topology.hasCableChoices() ? topology.getDirectedLinkCount() : 0];
+    statistics.forEachCounter(Statistic.NAMED_CABLE, (link, count) -> recordCounts[link] = count);
+  }
+
+  /** Requires a redundant {@code link}, which is out of service if either direction is idle. */
+  Service observeService(int link) {
+    boolean isUsed = false;
+    for (int direction = 0; direction < 2; direction++) {
+      long maxCount = findMaxCount(link, direction);
+      if ((double) recordCounts[2 * link + direction] > MAX_IDLE_SHARE * (double) maxCount) {
+        isUsed = true;
+      } else if (maxCount >= MIN_ACTIVE_COUNT) {
+        return Service.OUT_OF_SERVICE;
+      }
+    }
+    return isUsed ? Service.IN_SERVICE : Service.UNKNOWN;
+  }
+
+  /** Returns whether a redundant {@code link} is unused, and not a host's standby that is up. */
+  boolean isIdle(int link) {
+    return observeService(link) == Service.OUT_OF_SERVICE
+        && !(topology.isHostLink(link) && upLinks.get(link));
+  }
+
+  /**
+   * Returns whether a redundant {@code link} was seen working. If the records of a bundle name only
+   * the bundle, it is seen working as a whole.
+   */
+  boolean isWorking(int link) {
+    return upLinks.get(link)
+        || observeService(link) == Service.IN_SERVICE
+        || (findMaxCount(link, 0) + findMaxCount(link, 1) == 0 && isUsedBundle(link));
+  }
+
+  private boolean isUsedBundle(int link) {
+    int[] cables = topology.listRedundantLinks(link);
+    int upperSwitch = topology.getTargetDevice(2 * link);
+    return Arrays.stream(cables)
+            .allMatch(cable -> topology.getTargetDevice(2 * cable) == upperSwitch)
+        && Arrays.stream(cables)
+            .anyMatch(cable -> observation.counts().getLoadBytes(2 * cable) > 0);
+  }
+
+  private long findMaxCount(int link, int direction) {
+    long maxCount = 0;
+    for (int cable : topology.listRedundantLinks(link)) {
+      maxCount = Math.max(maxCount, recordCounts[2 * cable + direction]);
+    }
+    return maxCount;
+  }
+}

@@ -1,0 +1,142 @@
+package io.waveline.detector;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.detector.rounds.Codecs;
+import io.waveline.detector.topology.TopologyChange;
+import io.waveline.fabric.Topology;
+import io.waveline.window.WindowContext;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
+
+/**
+ * The traffic of racks and busy hosts in each window of the last two minutes, and the mean traffic
+ * of the links between switches. A switch that exports in bursts shows little load in most windows.
+ * The baselines discount its bursts as surges, and learn nothing from packet samples.
+ */
+final class RecentLoads {
+  private static final Section SECTION = new Section("recent_loads", 1);
+  private static final int MAX_WINDOW_COUNT = 24;
+  private static final int MIN_SPAN_WINDOW_COUNT = MAX_WINDOW_COUNT / 2;
+
+  /** The load is unknown until this many windows have been added, as in the detector's warm-up. */
+  private static final int MIN_WINDOW_COUNT = 5;
+
+  /** By device: Gbit/s as float16, at twice the age of the window, plus 1 if it receives them. */
+  private final Map<Integer, short[]> ratesByDevice = new TreeMap<>();
+
+  /** By directed link, from the first between switches on: Gbit/s as float16. */
+  private short[] linkMeans;
+
+  private int windowCount;
+
+  private RecentLoads(Topology topology) {
+    linkMeans = new short[topology.getDirectedLinkCount() - getFirstLink(topology)];
+  }
+
+  private static int getFirstLink(Topology topology) {
+    return 2 * topology.getHostLinkCount();
+  }
+
+  static RecentLoads readFrom(Checkpoint checkpoint, WindowContext context) {
+    RecentLoads loads = new RecentLoads(context.previousTopology());
+    checkpoint.readSection(SECTION, loads::readRates);
+    if (context.hasNewTopology()) {
+      loads.changeTopology(new TopologyChange(context.previousTopology(), context.topology()));
+    }
+    return loads;
+  }
+
+  private void changeTopology(TopologyChange change) {
+    TopologyChange.replaceKeys(ratesByDevice, change::mapDevice);
+    short[] means = new RecentLoads(change.current()).linkMeans;
+    for (int index = 0; index < linkMeans.length; index++) {
+      int target = change.mapDirectedLink(getFirstLink(change.previous()) + index);
+      if (target >= getFirstLink(change.current())) {
+        means[target - getFirstLink(change.current())] = linkMeans[index];
+      }
+    }
+    linkMeans = means;
+  }
+
+  private RecentLoads readRates(BinaryReader reader) {
+    windowCount = reader.readVarInt();
+    Codecs.readShorts(reader, linkMeans);
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      Codecs.readShorts(reader, getRates(reader.readVarInt()));
+    }
+    return this;
+  }
+
+  void writeTo(Checkpoint checkpoint) {
+    checkpoint.writeSection(
+        SECTION,
+        writer -> {
+          Codecs.writeShorts(writer.writeVarLong(windowCount), linkMeans);
+          writer.writeList(
+              ratesByDevice.entrySet(),
+              (entry, _) ->
+                  Codecs.writeShorts(writer.writeVarLong(entry.getKey()), entry.getValue()));
+        });
+  }
+
+  /** Adds a window, in which every device has no traffic until {@link #setLatestGbps}. */
+  void startWindow(Topology topology, IntToDoubleFunction getLinkGbps) {
+    windowCount = Math.min(MAX_WINDOW_COUNT, windowCount + 1);
+    for (int index = 0; index < linkMeans.length; index++) {
+      double mean = Float.float16ToFloat(linkMeans[index]);
+      double gbps = getLinkGbps.applyAsDouble(getFirstLink(topology) + index);
+      linkMeans[index] =
+          encodeRate(mean + (gbps - mean) / Math.min(windowCount, MIN_SPAN_WINDOW_COUNT));
+    }
+    short[] idleRates = new short[2 * MAX_WINDOW_COUNT];
+    for (short[] rates : ratesByDevice.values()) {
+      System.arraycopy(rates, 0, rates, 2, rates.length - 2);
+      Arrays.fill(rates, 0, 2, (short) 0);
+    }
+    ratesByDevice.values().removeIf(rates -> Arrays.equals(rates, idleRates));
+  }
+
+  /** {@code direction} is 0 for what {@code device} sends, and 1 for what it receives. */
+  void setLatestGbps(int device, int direction, double gbps) {
+    getRates(device)[direction] = encodeRate(gbps);
+  }
+
+  private static short encodeRate(double gbps) {
+    return Float.floatToFloat16((float) Math.clamp(gbps, 0, 65_000));
+  }
+
+  /** Returns 0 for a host's link. */
+  double getLinkMeanGbps(Topology topology, int directedLink) {
+    int index = directedLink - getFirstLink(topology);
+    return index < 0 ? 0 : Float.float16ToFloat(linkMeans[index]);
+  }
+
+  boolean isKnown() {
+    return windowCount >= MIN_WINDOW_COUNT;
+  }
+
+  /**
+   * Returns the highest mean of a span of one to two minutes that ends with the latest window. One
+   * of these spans is a whole number of export periods, whatever the period.
+   */
+  double estimateMeanGbps(int device, int direction) {
+    short[] rates = ratesByDevice.get(device);
+    double sum = 0;
+    double maxMean = 0;
+    for (int count = 1; rates != null && count <= windowCount; count++) {
+      sum += Float.float16ToFloat(rates[2 * (count - 1) + direction]);
+      if (count >= Math.min(windowCount, MIN_SPAN_WINDOW_COUNT)) {
+        maxMean = Math.max(maxMean, sum / count);
+      }
+    }
+    return maxMean;
+  }
+
+  private short[] getRates(int device) {
+    return ratesByDevice.computeIfAbsent(device, _ -> new short[2 * MAX_WINDOW_COUNT]);
+  }
+}

@@ -1,0 +1,288 @@
+package io.waveline.detector;
+
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RoutingView;
+import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleRBTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleSortedMap;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Follows the traffic of one direction of a removed link over the links that replace it, through
+ * the tiers above and across, and down to its far ends.
+ *
+ * <p>Those ends are not known. A hash chose the moved flows, though, so they go where the
+ * replacements' flows already go, and no link grows by a larger factor than the replacements do.
+ * Within that bound, all moved traffic is assumed to take every way that a switch offers.
+ */
+final class TrafficShift {
+  /** Smaller shares of the moved traffic are left to {@link #boundGainGbps}. */
+  private static final double MIN_FAR_SHARE = 0.05;
+
+  /**
+   * The fabric without the link.
+   *
+   * @param isAvailable selects the links that are spare capacity
+   * @param isCarrying selects those, and the links whose traffic has no other way
+   * @param isWorstCase whether all traffic of a multihomed host is assumed to cross the uplinks of
+   *     its switches, and not the same share as for their other hosts
+   */
+  record Fabric(
+      RoutingView routing,
+      LinkLoads loads,
+      IntToDoubleFunction loadGbps,
+      IntPredicate isAvailable,
+      IntPredicate isCarrying,
+      boolean isWorstCase) {}
+
+  // The Gbit/s that directed links gain.
+  final Int2DoubleMap replacementGains = new Int2DoubleLinkedOpenHashMap();
+  final Int2DoubleMap upperGains = new Int2DoubleLinkedOpenHashMap();
+  final Int2DoubleMap farGains = new Int2DoubleLinkedOpenHashMap();
+
+  private final Fabric fabric;
+  private final Topology topology;
+
+  /** 0 if the traffic leaves the device from which it is followed, and 1 if it arrives there. */
+  private final int direction;
+
+  private final double movedGbps;
+
+  /** The Gbit/s that switches gain or lose, and that are not followed yet. */
+  private final Int2DoubleLinkedOpenHashMap pendingChanges = new Int2DoubleLinkedOpenHashMap();
+
+  /** The same for the removed link's device and the switches that the ascent has reached. */
+  private final Int2DoubleMap nearChanges = new Int2DoubleLinkedOpenHashMap();
+
+  /** The moved traffic relative to that of the replacements. */
+  private double growth;
+
+  private TrafficShift(Fabric fabric, int egressLink, int direction, List<int[]> groups) {
+    this.fabric = fabric;
+    this.direction = direction;
+    topology = fabric.routing.getTopology();
+    movedGbps = fabric.loadGbps.applyAsDouble(egressLink ^ direction);
+    groups.forEach(group -> divideAmongGroup(egressLink, group));
+    if (topology.isHostLink(egressLink >> 1)) {
+      // A standby cable has no traffic yet.
+      growth = Double.POSITIVE_INFINITY;
+    }
+    int device = topology.getSourceDevice(egressLink);
+    if (topology.getTier(topology.getTargetDevice(egressLink)) >= topology.getTier(device)) {
+      nearChanges.put(device, 0);
+      int neighbor = topology.getTargetDevice(egressLink);
+      double share = topology.isHost(device) ? estimateUplinkShare(neighbor, direction) : 1;
+      pendingChanges.addTo(neighbor, -share * movedGbps);
+      replacementGains.forEach((Integer link, Double gbps) -> addChange(link, share * gbps));
+      followUpward();
+      followDownward();
+    }
+  }
+
+  /** Returns the shifts that the removal of {@code link} causes: none if nothing replaces it. */
+  static List<TrafficShift> listShifts(Fabric fabric, int link) {
+    List<TrafficShift> shifts = new ArrayList<>();
+    int[] siblings =
+        Arrays.stream(fabric.routing.getTopology().listRedundantLinks(link))
+            .filter(fabric.isAvailable)
+            .map(cable -> 2 * cable)
+            .toArray();
+    for (int direction = 0; direction < 2; direction++) {
+      int directedLink = 2 * link + direction;
+      if (siblings.length > 0) {
+        shifts.add(new TrafficShift(fabric, 2 * link, direction, List.of(siblings)));
+      } else if (fabric.routing.isRouted(directedLink)) {
+        List<int[]> groups = listReplaceableGroups(fabric, directedLink);
+        if (!groups.isEmpty()) {
+          shifts.add(new TrafficShift(fabric, directedLink, 0, groups));
+        }
+        // Traffic without another next hop arrives over the links that replace the other direction.
+        List<int[]> reverseGroups =
+            groups.size() < fabric.routing.listGroups(directedLink).size()
+                ? listReplaceableGroups(fabric, directedLink ^ 1)
+                : List.of();
+        if (!reverseGroups.isEmpty()) {
+          shifts.add(new TrafficShift(fabric, directedLink ^ 1, 1, reverseGroups));
+        }
+      }
+    }
+    return shifts;
+  }
+
+  private static List<int[]> listReplaceableGroups(Fabric fabric, int directedLink) {
+    Topology topology = fabric.routing.getTopology();
+    boolean isDownward =
+        topology.getTier(topology.getTargetDevice(directedLink))
+            < topology.getTier(topology.getSourceDevice(directedLink));
+    return (isDownward
+            ? fabric.routing.listGroups(directedLink)
+            : DrainSafety.listGroups(fabric.routing, directedLink))
+        .stream()
+            .filter(
+                group ->
+                    Arrays.stream(group)
+                        .anyMatch(member -> listAvailableCables(fabric, member).length > 0))
+            .toList();
+  }
+
+  private static int[] listAvailableCables(Fabric fabric, int member) {
+    return Arrays.stream(fabric.routing.getTopology().getBundles().expandLink(member))
+        .filter(cable -> fabric.isAvailable.test(cable >> 1))
+        .toArray();
+  }
+
+  /** Any group can have all of the traffic, so a cable gains the most that one of them gives it. */
+  private void divideAmongGroup(int egressLink, int[] group) {
+    int leader = topology.getBundles().getLeader(egressLink);
+    List<int[]> nextHops =
+        Arrays.stream(group)
+            .mapToObj(member -> listAvailableCables(fabric, member))
+            .filter(cables -> cables.length > 0)
+            .toList();
+    long removedWeight = Arrays.stream(group).filter(member -> member == leader).count();
+    growth = Math.max(growth, (double) Math.max(1, removedWeight) / nextHops.size());
+    Int2DoubleLinkedOpenHashMap gains = new Int2DoubleLinkedOpenHashMap();
+    int lowerSwitch = topology.getTargetDevice(egressLink);
+    boolean isToOtherRack =
+        !topology.isHostLink(egressLink >> 1)
+            && topology.getTier(lowerSwitch) == 1
+            && topology.getTier(topology.getSourceDevice(egressLink)) > 1
+            && nextHops.stream()
+                .noneMatch(cables -> topology.getTargetDevice(cables[0]) == lowerSwitch);
+    double gbps = isToOtherRack ? movedGbps * estimateMultihomedShare(lowerSwitch) : movedGbps;
+    for (int[] cables : nextHops) {
+      for (int cable : cables) {
+        gains.addTo(cable ^ direction, gbps / nextHops.size() / cables.length);
+      }
+    }
+    gains.forEach(
+        (Integer link, Double gain) -> replacementGains.mergeDouble(link, gain, Math::max));
+  }
+
+  /** Returns the share of the traffic into {@code rack} whose hosts have another switch too. */
+  private double estimateMultihomedShare(int rack) {
+    double multihomedGbps =
+        Arrays.stream(fabric.loads.listLinks(rack, -1))
+            .filter(
+                link -> topology.listAttachedSwitches(topology.getTargetDevice(link)).length > 1)
+            .mapToDouble(fabric.loadGbps)
+            .reduce(0, Double::sum);
+    multihomedGbps *= estimateUplinkShare(rack, 1);
+    double totalGbps = fabric.loads.sumUplinkGbps(rack, 1);
+    return multihomedGbps < totalGbps ? multihomedGbps / totalGbps : 1;
+  }
+
+  /** Returns the share of the traffic of the hosts of {@code rack} that crosses its uplinks. */
+  private double estimateUplinkShare(int rack, int hostDirection) {
+    double uplinkGbps = fabric.loads.sumUplinkGbps(rack, hostDirection);
+    double hostGbps =
+        Arrays.stream(fabric.loads.listLinks(rack, -1))
+            .mapToDouble(downlink -> fabric.loads.getLoadGbps(downlink ^ hostDirection ^ 1))
+            .reduce(0, Double::sum);
+    return !fabric.isWorstCase && uplinkGbps < hostGbps ? uplinkGbps / hostGbps : 1;
+  }
+
+  private void addChange(int directedLink, double gbps) {
+    pendingChanges.addTo(topology.getTargetDevice(directedLink ^ direction), gbps);
+  }
+
+  private void followUpward() {
+    while (!pendingChanges.isEmpty()) {
+      int device = pendingChanges.firstIntKey();
+      double changeGbps = pendingChanges.removeFirstDouble();
+      nearChanges.mergeDouble(device, changeGbps, Double::sum);
+      for (int tierStep = 0; tierStep < 2 && changeGbps != 0; tierStep++) {
+        divideChange(device, tierStep, changeGbps)
+            .forEach(
+                (Integer link, Double gbps) -> {
+                  addChange(link, gbps);
+                  upperGains.mergeDouble(link, Math.max(0, gbps), Double::sum);
+                });
+      }
+    }
+  }
+
+  /** The switch behind the removed link loses traffic, so no link is charged for a flow twice. */
+  private void followDownward() {
+    IntComparator highestFirst =
+        IntComparator.comparingInt(device -> -topology.getTier(device))
+            .thenComparing(Integer::compare);
+    Int2DoubleSortedMap changes = new Int2DoubleRBTreeMap(highestFirst);
+    changes.putAll(nearChanges);
+    double minGbps = MIN_FAR_SHARE * movedGbps;
+    while (!changes.isEmpty()) {
+      int device = changes.firstIntKey();
+      double changeGbps = changes.remove(device);
+      if (topology.getTier(device) > 1 && Math.abs(changeGbps) > minGbps) {
+        divideChange(device, -1, changeGbps)
+            .forEach(
+                (Integer link, Double gbps) -> {
+                  changes.mergeDouble(
+                      topology.getTargetDevice(link ^ direction), gbps, Double::sum);
+                  if (gbps > minGbps) {
+                    farGains.put((int) link, (double) gbps);
+                  }
+                });
+      }
+    }
+  }
+
+  /** Divides the change of {@code device} among its links to one tier, like their present load. */
+  private Int2DoubleMap divideChange(int device, int tierStep, double changeGbps) {
+    int[] links =
+        Arrays.stream(fabric.loads.listLinks(device, tierStep))
+            .filter(
+                link -> tierStep > 0 || !nearChanges.containsKey(topology.getTargetDevice(link)))
+            .map(link -> link ^ direction)
+            .filter(link -> fabric.routing.isRouted(link) && fabric.isCarrying.test(link >> 1))
+            .toArray();
+    double[] ratesGbps = Arrays.stream(links).mapToDouble(fabric.loadGbps).toArray();
+    double totalGbps = Arrays.stream(ratesGbps).reduce(0, Double::sum);
+    boolean isUnbounded = Double.isInfinite(growth) && tierStep > 0 && changeGbps > 0;
+    double gbps =
+        isUnbounded ? changeGbps : Math.clamp(changeGbps, -totalGbps, getGrowth() * totalGbps);
+    double[] evenShares = fabric.loads.computeEvenShares(links);
+    Int2DoubleMap changes = new Int2DoubleLinkedOpenHashMap();
+    for (int index = 0; gbps != 0 && index < links.length; index++) {
+      changes.put(
+          links[index], gbps * (isUnbounded ? evenShares[index] : ratesGbps[index] / totalGbps));
+    }
+    return changes;
+  }
+
+  /** Returns the most by which a link beyond the ascent grows, relative to its load. */
+  double getGrowth() {
+    return Double.isInfinite(growth) ? 1 : growth;
+  }
+
+  /** Returns the gain of {@code directedLink} if all moved flows that can take it do so. */
+  double boundGainGbps(int directedLink) {
+    int device = topology.getSourceDevice(directedLink ^ direction);
+    int neighbor = topology.getTargetDevice(directedLink ^ direction);
+    if (topology.getTier(neighbor) > topology.getTier(device)
+        || replacementGains.containsKey(directedLink)
+        || (topology.getTier(neighbor) < topology.getTier(device)
+            && nearChanges.containsKey(neighbor))) {
+      return 0;
+    }
+    return boundSwitchGainGbps(device)
+        / Math.max(1, listAvailableCables(fabric, directedLink).length);
+  }
+
+  private double boundSwitchGainGbps(int device) {
+    return nearChanges.containsKey(device)
+        ? Math.max(0, nearChanges.get(device))
+        : IntStream.of(fabric.loads.listLinks(device, 1))
+            .map(topology::getTargetDevice)
+            .distinct()
+            .mapToDouble(this::boundSwitchGainGbps)
+            .reduce(0, Double::sum);
+  }
+}
