@@ -14,6 +14,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    NonBlockingOutput.wrapStandardError();
     try (NodeServer server = NodeServer.start(node.loadSettings())) {
       RelayCommand.closeOnShutdown(server::stopRelay);
       throw new InvalidInputException(server.awaitRefusal());

@@ -26,6 +26,7 @@ final class RelayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    NonBlockingOutput.wrapStandardError();
     RelayFile config = RelayFile.read(configFile);
     Relay relay = config.startRelay(configFile);
     closeOnShutdown(relay);

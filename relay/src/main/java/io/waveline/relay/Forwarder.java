@@ -19,6 +19,10 @@ import java.util.function.Supplier;
 final class Forwarder {
   private static final long CLOCK_CHECK_INTERVAL_MS = 200;
   private static final long RECEIPT_CHECK_INTERVAL_MS = 10;
+  private static final long READ_RETRY_INTERVAL_MS = 250;
+
+  /** One minute of retries. After that, a bad sector no longer holds back all later files. */
+  static final int MAX_READ_FAILURE_COUNT = 240;
 
   private final Spool spool;
   private final OutcomeCounts counts;
@@ -61,7 +65,9 @@ final class Forwarder {
     }
     spool.skipFiles(counts);
     SpoolChunk chunk = spool.poll();
-    if (chunk == null) {
+    if (chunk == null && spool.getReadFailureCount() > 0) {
+      handleReadFailure();
+    } else if (chunk == null) {
       setInputIdle(intake.isIdleAt(forwardedWatermarkMs));
       chunk = spool.awaitChunk();
     }
@@ -84,6 +90,21 @@ final class Forwarder {
       }
     } catch (CancellationException _) {
       // The messages are still in the spool.
+    }
+  }
+
+  /** Windows must wait for the unread chunks. Retries count only while a chunk could be sent. */
+  private void handleReadFailure() throws InterruptedException {
+    setInputIdle(false);
+    try {
+      long nowMs = suppliedSender.connect();
+      if (spool.getReadFailureCount() >= MAX_READ_FAILURE_COUNT) {
+        spool.skipUnreadableFile(nowMs);
+      } else {
+        Thread.sleep(READ_RETRY_INTERVAL_MS);
+      }
+    } catch (CancellationException _) {
+      // The sender was closed meanwhile; the chunks are still in the spool.
     }
   }
 

@@ -136,15 +136,20 @@ public final class Relay implements Closeable {
       @Nullable Credentials credentials,
       Discovery discovery)
       throws IOException {
-    return start(config, dataDirectory, credentials, discovery, SystemRuntime::getNetwork);
+    return start(config, dataDirectory, credentials, discovery, 0, SystemRuntime::getNetwork);
   }
 
-  /** Starts a relay that delivers through the network that {@code networkFactory} returns. */
+  /**
+   * Starts a relay that delivers through the network that {@code networkFactory} returns.
+   *
+   * @param reservedBytes the free space that the spool leaves to an analyzer on the same disk
+   */
   public static Relay start(
       RelayConfig config,
       Path dataDirectory,
       @Nullable Credentials credentials,
       Discovery discovery,
+      long reservedBytes,
       Function<SystemRuntime, Network> networkFactory)
       throws IOException {
     Disk disk = new FileDisk(dataDirectory);
@@ -153,19 +158,21 @@ public final class Relay implements Closeable {
       if (lockFile.tryLock() == null) {
         throw new InvalidInputException(dataDirectory + ": another relay is using this directory");
       }
-      return new Relay(config, disk, lockFile, credentials, discovery, networkFactory);
+      return new Relay(
+          config, disk, lockFile, credentials, discovery, reservedBytes, networkFactory);
     } catch (IOException | RuntimeException failure) {
       lockFile.close();
       throw failure;
     }
   }
 
-  private Relay(
+  Relay(
       RelayConfig config,
       Disk disk,
       FileChannel lockFile,
       @Nullable Credentials credentials,
       Discovery discovery,
+      long reservedBytes,
       Function<SystemRuntime, Network> networkFactory)
       throws IOException {
     this.disk = disk;
@@ -173,7 +180,12 @@ public final class Relay implements Closeable {
     byte[] spoolVersion = StateFiles.read(disk, SPOOL_VERSION_FILE);
     isSpoolVersionSaved = Arrays.equals(spoolVersion, SPOOL_VERSION);
     boolean isDiskCorrupt = spoolVersion == null && disk.exists(SPOOL_VERSION_FILE);
-    spool = new Spool(disk, config.resolveSpoolBytes(), !isSpoolVersionSaved && !isDiskCorrupt);
+    spool =
+        new Spool(
+            disk,
+            config.resolveSpoolBytes(),
+            reservedBytes,
+            !isSpoolVersionSaved && !isDiskCorrupt);
     intake =
         new Intake(
             config.resolveAdmissionSettings(),
@@ -462,14 +474,15 @@ public final class Relay implements Closeable {
       boolean isStalled = false;
       boolean isStopped = false;
       while (!isStopped) {
-        if ((isStalled || !locator.hasSeeds()) && locator.tryDiscoverSeeds()) {
+        boolean isDue = isStalled || !locator.hasSeeds();
+        boolean hasFailed = isDue && !locator.tryDiscoverSeeds();
+        if (isDue && !hasFailed) {
           locator.directSender(runtime.getLoop(), forwarder.getSender().getSender(), placement);
         }
         Long committedMs = status.committedMs();
         isStopped =
             stopSignal.await(
-                locator.hasSeeds() ? DISCOVERY_INTERVAL_MS : MAINTENANCE_INTERVAL_MS,
-                TimeUnit.MILLISECONDS);
+                hasFailed ? MAINTENANCE_INTERVAL_MS : DISCOVERY_INTERVAL_MS, TimeUnit.MILLISECONDS);
         isStalled = Objects.equals(committedMs, status.committedMs());
       }
     } catch (InterruptedException _) {

@@ -61,10 +61,10 @@ public final class SkippedExport {
     }
   }
 
-  private @Nullable SpoolChunk readChunk(InputStream input, Path file) {
+  private @Nullable SpoolChunk readChunk(InputStream input, Path file) throws IOException {
     try {
       return SpoolChunk.readNext(input);
-    } catch (IOException failure) {
+    } catch (CorruptChunkException failure) {
       warnings.accept(file + ": ignoring the rest of the file: " + failure.getMessage());
       return null;
     }

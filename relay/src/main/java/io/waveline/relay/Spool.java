@@ -9,6 +9,7 @@ import io.waveline.runtime.Disk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * A bounded queue of chunks in append-only files, for one writer and one reader. A file is deleted
  * when all its messages have an outcome, or, oldest first, to stay within the bound. After a
  * restart the remaining files are read again. While the disk refuses writes or is stalled, chunks
- * pass through memory, and are written as soon as it accepts them again.
+ * pass through memory, and are written as soon as it accepts them again. A failed read leaves the
+ * reader at its position.
  */
 final class Spool {
   static final String DIRECTORY = "spool";
@@ -40,6 +42,7 @@ final class Spool {
   private static final long MAX_WRITE_BYTES = 4 << 20;
   private static final long MIN_SEPARATE_WRITE_BYTES = 128 << 10;
   private static final long STALL_CHECK_INTERVAL_MS = 20;
+  private static final int CLOSE_WRITE_ATTEMPTS = 3;
 
   /** A file that the reader has finished is sealed after this many chunks, so that it can go. */
   private static final int CHUNKS_PER_FILE = 100;
@@ -81,6 +84,8 @@ final class Spool {
 
   private final List<Disk.File> sealedHandles = new ArrayList<>();
   private @Nullable OpenFile output;
+  private @Nullable SpoolFile failingFile;
+  private long reservedBytes;
   private long nextFileNumber;
   private long diskBytes;
   private long memoryBytes;
@@ -91,13 +96,20 @@ final class Spool {
   private boolean isWriteFailing;
   private boolean isWriteTimedOut;
   private boolean isReaderStopped;
+  private int readFailureCount;
 
   Spool(Disk disk, long maxBytes) throws IOException {
-    this(disk, maxBytes, true);
+    this(disk, maxBytes, 0, true);
   }
 
-  /** Unless {@code mayBeNewer}, a file of an unknown version is skipped as damaged. */
-  Spool(Disk disk, long maxBytes, boolean mayBeNewer) throws IOException {
+  /**
+   * Unless {@code mayBeNewer}, a file of an unknown version is skipped as damaged.
+   *
+   * @param reservedBytes the disk counts as full when a write would leave less than this free, and
+   *     less than the spool's own size
+   */
+  Spool(Disk disk, long maxBytes, long reservedBytes, boolean mayBeNewer) throws IOException {
+    this.reservedBytes = reservedBytes;
     this.disk = disk;
     this.maxBytes = maxBytes;
     archive = new SkippedArchive(disk, worker);
@@ -155,11 +167,11 @@ final class Spool {
     writeMemoryChunks();
   }
 
-  /** Returns the next chunk, or null after {@link #stopReader}. */
+  /** Returns the next chunk, or null after {@link #stopReader} or a failed read. */
   synchronized @Nullable SpoolChunk awaitChunk() throws InterruptedException {
     while (!isReaderStopped) {
       SpoolChunk chunk = poll();
-      if (chunk != null) {
+      if (chunk != null || readFailureCount > 0) {
         return chunk;
       }
       wait();
@@ -172,16 +184,24 @@ final class Spool {
     notifyAll();
   }
 
+  /** Returns null at the end of the spool, and if the read fails. The next call repeats it. */
   synchronized @Nullable SpoolChunk poll() {
+    int previousFailureCount = readFailureCount;
+    readFailureCount = 0;
     while (!unreadFiles.isEmpty()) {
       SpoolFile file = unreadFiles.getFirst();
       if (file.readPosition < file.size) {
         try {
           return readChunk(file);
+        } catch (CorruptChunkException | NoSuchFileException failure) {
+          skipRemainder(file, failure.toString());
         } catch (IOException failure) {
-          LOGGER.warn("skipping the rest of {}: {}", file.path, failure.getMessage());
-          droppedBytes += file.size - file.readPosition;
-          file.readPosition = file.size;
+          if (previousFailureCount == 0) {
+            LOGGER.warn("cannot read {}; retrying: {}", file.path, failure.toString());
+          }
+          readFailureCount = file.equals(failingFile) ? previousFailureCount + 1 : 1;
+          failingFile = file;
+          return null;
         }
       } else if (isOutput(file) && file.chunkCount < CHUNKS_PER_FILE) {
         break;
@@ -195,6 +215,24 @@ final class Spool {
       readMemoryChunks.add(chunk);
     }
     return chunk;
+  }
+
+  /** Returns how many consecutive reads of one chunk have failed. */
+  synchronized int getReadFailureCount() {
+    return readFailureCount;
+  }
+
+  /**
+   * Passes over the rest of the file whose read has failed. It is kept for the next start until the
+   * windows up to {@code nowMs} are resolved.
+   */
+  synchronized void skipUnreadableFile(long nowMs) {
+    SpoolFile file = unreadFiles.peekFirst();
+    if (file != null && file.equals(failingFile)) {
+      sealIfOutput(file);
+      skipRemainder(file, readFailureCount + " consecutive reads have failed");
+      file.lastExportTimeMs = Math.max(file.lastExportTimeMs, nowMs);
+    }
   }
 
   /**
@@ -322,7 +360,11 @@ final class Spool {
       if (memoryBytes > 0) {
         worker.disableTimeout();
       }
-      writeMemoryChunks();
+      // The memory is about to be lost, which justifies a part of the reserve.
+      reservedBytes /= 2;
+      for (int attempt = 0; attempt < CLOSE_WRITE_ATTEMPTS; attempt++) {
+        writeMemoryChunks();
+      }
       while (canAwaitDisk() && memoryBytes > 0 && awaitReaderOrDisk()) {
         writeMemoryChunks();
       }
@@ -437,11 +479,12 @@ final class Spool {
           && output.file().size >= Math.min(MAX_FILE_BYTES, maxBytes / MIN_FILE_COUNT)) {
         sealOutput();
       }
+      long requiredFreeBytes = length + Math.min(reservedBytes, diskBytes);
       archive.shrinkTo(
           // A full disk may be why the last write failed.
           isWriteFailing
                   && archive.getSizeBytes() > 0
-                  && worker.runWork(disk::getFreeBytes) < length
+                  && worker.runWork(disk::getFreeBytes) < requiredFreeBytes
               ? archive.getSizeBytes() - length
               : maxBytes - diskBytes - length);
       while (diskBytes + length > maxBytes && diskBytes > 0) {
@@ -449,6 +492,11 @@ final class Spool {
         SpoolFile oldest = files.getFirst();
         deleteOldestFile(files);
         recordEviction(oldest.lastExportTimeMs, oldest.readPosition);
+      }
+      if (requiredFreeBytes > length && worker.runWork(disk::getFreeBytes) < requiredFreeBytes) {
+        throw new IOException(
+            "the last %d free bytes are reserved for the analyzer"
+                .formatted(requiredFreeBytes - length));
       }
       OpenFile target = output != null ? output : openOutput();
       long position = target.file().size;
@@ -518,10 +566,16 @@ final class Spool {
     droppedBytes += file.size - file.readPosition;
   }
 
+  private void skipRemainder(SpoolFile file, String reason) {
+    LOGGER.warn("skipping the rest of {}: {}", file.path, reason);
+    droppedBytes += file.size - file.readPosition;
+    file.readPosition = file.size;
+  }
+
   private SpoolChunk readChunk(SpoolFile file) throws IOException {
     SpoolChunk chunk = file.cachedChunks.poll();
     if (chunk == null) {
-      try (Disk.File handle = disk.open(file.path)) {
+      try (Disk.File handle = disk.openForReading(file.path)) {
         chunk = SpoolChunk.read(handle, file.readPosition);
       }
     }
@@ -540,7 +594,7 @@ final class Spool {
 
   /** A power loss can leave a file empty or starting with zeros, which is damage and no version. */
   private void requireKnownVersion(String path) throws IOException {
-    try (Disk.File handle = disk.open(path)) {
+    try (Disk.File handle = disk.openForReading(path)) {
       int version = handle.getSize() == 0 ? 0 : handle.read(0, 1)[0] & 0xff;
       if (version != 0 && version != SpoolChunk.VERSION) {
         throw new InvalidInputException(

@@ -61,22 +61,25 @@ record SpoolChunk(
     return new SpoolChunk(data, length, firstExportTimeMs, messageCount, recordCount);
   }
 
-  /** Throws an {@link IOException} if the chunk at {@code position} is torn or corrupt. */
+  /** Throws {@link CorruptChunkException} if the chunk at {@code position} is torn or corrupt. */
   static SpoolChunk read(Disk.File file, long position) throws IOException {
-    int length = LittleEndian.getInt(file.read(position, CHECKSUM_OFFSET), LENGTH_OFFSET);
-    if (length < MESSAGES_OFFSET || length > file.getSize() - position) {
-      throw new IOException("invalid chunk length " + length + " at position " + position);
+    long remainingBytes = file.getSize() - position;
+    int length =
+        remainingBytes < CHECKSUM_OFFSET
+            ? 0
+            : LittleEndian.getInt(file.read(position, CHECKSUM_OFFSET), LENGTH_OFFSET);
+    if (length < MESSAGES_OFFSET || length > remainingBytes) {
+      throw new CorruptChunkException(
+          "invalid chunk length " + length + " at position " + position);
     }
     byte[] data = file.read(position, length);
     if (!isIntact(data)) {
-      throw new IOException("checksum mismatch at position " + position);
+      throw new CorruptChunkException("checksum mismatch at position " + position);
     }
     return countMessages(data, data.length);
   }
 
-  /**
-   * Like {@link #read}, for a file that must not be opened for writing. Returns null at its end.
-   */
+  /** Like {@link #read}, for a stream. Returns null at its end. */
   static @Nullable SpoolChunk readNext(InputStream input) throws IOException {
     input.mark(CHECKSUM_OFFSET);
     byte[] header = input.readNBytes(CHECKSUM_OFFSET);
@@ -87,7 +90,7 @@ record SpoolChunk(
     int length = header.length < CHECKSUM_OFFSET ? 0 : LittleEndian.getInt(header, LENGTH_OFFSET);
     byte[] data = input.readNBytes(Math.max(0, length));
     if (data.length < MESSAGES_OFFSET || !isIntact(data)) {
-      throw new IOException("a chunk is torn or corrupt");
+      throw new CorruptChunkException("a chunk is torn or corrupt");
     }
     return countMessages(data, data.length);
   }

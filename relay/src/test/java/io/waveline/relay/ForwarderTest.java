@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -37,7 +38,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ForwarderTest {
   private static final long EXPORT_TIME_MS = 1_799_000_000_000L;
 
-  private final Spool spool = new Spool(new SimulatedDisk(new Random(1)), 1 << 20);
+  private final AtomicBoolean isReadFailing = new AtomicBoolean();
+  private final Spool spool =
+      new Spool(
+          FailingDisk.wrapDisk(
+              new SimulatedDisk(new Random(1)),
+              operation -> operation.startsWith("read") && isReadFailing.get()),
+          1 << 20);
   private final OutcomeCounts counts = new OutcomeCounts();
   private final ModelCluster cluster = new ModelCluster(Long.MAX_VALUE);
   private final SystemRuntime runtime = new SystemRuntime("test", 1, null);
@@ -90,6 +97,46 @@ class ForwarderTest {
                 .anyMatch(heartbeat -> heartbeat.state() == Frame.SenderState.DRAINED));
 
     assertThat(runtime.call(cluster.recordCountByMessage::size)).isEqualTo(1);
+  }
+
+  @Test
+  void holdsWindowsBackWhileTheSpoolIsUnreadable() throws Exception {
+    spool.rewindReader();
+    isReadFailing.set(true);
+    Intake intake = createIntake(30_000);
+    while (runtime.call(() -> cluster.heartbeatCount) < 3) {
+      forwarder.forwardNextChunk(intake);
+    }
+    assertThat(runtime.call(cluster::listHeartbeats))
+        .isNotEmpty()
+        .noneMatch(heartbeat -> heartbeat.state() == Frame.SenderState.DRAINED);
+
+    isReadFailing.set(false);
+    forwardUntil(30_000, () -> !cluster.recordCountByMessage.isEmpty());
+
+    assertThat(spool.getDroppedBytes()).isZero();
+  }
+
+  @Test
+  void passesOverAFileThatStaysUnreadableAndKeepsItUntilItsWindowsAreResolved() throws Exception {
+    runtime.call(() -> cluster.wallClockMs = EXPORT_TIME_MS + 60_000);
+    forwarder.restartSender();
+    spool.rewindReader();
+    isReadFailing.set(true);
+    for (int count = 0; count < Forwarder.MAX_READ_FAILURE_COUNT; count++) {
+      assertThat(spool.poll()).isNull();
+    }
+
+    forwarder.forwardNextChunk(createIntake(60_000));
+
+    spool.append(encodeChunk(EXPORT_TIME_MS + 55_000, Frame.NO_TIME, new BinaryWriter()));
+    isReadFailing.set(false);
+    assertThat(spool.poll().getWatermarkMs()).isEqualTo(EXPORT_TIME_MS + 55_000);
+    long sizeBytes = spool.getSizeBytes();
+    spool.deleteResolvedFiles(EXPORT_TIME_MS);
+    assertThat(spool.getSizeBytes()).isEqualTo(sizeBytes);
+    spool.deleteResolvedFiles(EXPORT_TIME_MS + 600_000);
+    assertThat(spool.getSizeBytes()).isEqualTo(sizeBytes - spool.getDroppedBytes());
   }
 
   @ParameterizedTest

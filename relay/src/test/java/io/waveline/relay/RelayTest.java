@@ -2,6 +2,7 @@ package io.waveline.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.waveline.common.InvalidInputException;
@@ -17,13 +18,16 @@ import io.waveline.protocol.client.ClusterSeeds;
 import io.waveline.protocol.client.ModelCluster;
 import io.waveline.protocol.sender.OutcomeCounts;
 import io.waveline.protocol.sender.OutcomeCounts.Count;
+import io.waveline.runtime.Disk;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.EventLoop.IoWork;
+import io.waveline.runtime.system.FileDisk;
 import io.waveline.runtime.system.SystemRuntime;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -31,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -297,6 +302,52 @@ class RelayTest {
     try (Relay relay = startRelay("relay")) {
       waitUntil(() -> relay.getStatus().droppedSpoolBytes() > 0);
       assertThat(relay.getStatus().droppedSpoolBytes()).isGreaterThanOrEqualTo(512);
+    }
+  }
+
+  @Test
+  void deliversEveryRecordAlthoughEachFileOperationFailsOnce() throws Exception {
+    spoolRecords();
+    Set<String> failedOperations = ConcurrentHashMap.newKeySet();
+    Disk disk =
+        FailingDisk.wrapDisk(new FileDisk(directory.resolve("relay")), failedOperations::add);
+    List<Datagram> datagrams = new ArrayList<>();
+    ExportEncoder exporter =
+        ExportEncoder.create(
+            ExportFormat.of(ExportProtocol.IPFIX),
+            ModelCluster.LISTED_EXPORTER,
+            2,
+            0,
+            datagram -> datagrams.add(datagram.copy()));
+
+    Relay relay = startRelayWithRetries(disk);
+    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      exporter.addTemplates(System.currentTimeMillis() * 1000);
+      exportRecords(exporter);
+      sendDatagrams(socket, datagrams, relay);
+      waitUntil(
+          () ->
+              relay.getStatus().droppedSpoolBytes() > 0
+                  || (getAckedRecordCount(relay) >= 2 * FLOW_COUNT
+                      && failedOperations.stream().anyMatch(name -> name.startsWith("delete"))));
+    } finally {
+      var _ = catchIOException(relay::close);
+    }
+
+    assertThat(relay.getStatus().droppedSpoolBytes()).isZero();
+    assertThat(countCommittedRecords()).isEqualTo(2 * FLOW_COUNT);
+    assertThat(failedOperations).contains("list spool", "readAll placement");
+  }
+
+  private Relay startRelayWithRetries(Disk disk) throws IOException {
+    while (true) {
+      FileChannel lockFile = FileChannel.open(directory.resolve("relay/lock"));
+      try {
+        return new Relay(
+            CONFIG, disk, lockFile, null, createDiscovery(), 0, SystemRuntime::getNetwork);
+      } catch (IOException _) {
+        lockFile.close();
+      }
     }
   }
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("integration")
@@ -122,6 +123,20 @@ class SpoolTest {
     assertThat(readWatermarks(spool)).isEqualTo(listRange(0, 12));
     appendChunks(spool, 12, 13);
     assertThat(readWatermarks(new Spool(disk, MAX_BYTES))).isEqualTo(listRange(0, 13));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 20, 40", "30, 500, 15"})
+  void leavesTheReserveOrHalfOfTheSpaceFree(int capacity, int reserve, int expectedChunkCount)
+      throws IOException {
+    disk.setCapacityBytes((long) capacity * CHUNK_BYTES);
+    Spool spool = new Spool(disk, MAX_BYTES, (long) reserve * CHUNK_BYTES, true);
+
+    appendChunks(spool, 0, 80);
+
+    assertThat(readWatermarks(new Spool(disk, MAX_BYTES)))
+        .isEqualTo(listRange(0, expectedChunkCount));
+    assertThat(readWatermarks(spool)).isEqualTo(listRange(0, 80));
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.waveline.runtime;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 
 /**
@@ -19,6 +20,17 @@ public interface Disk {
 
   /** Opens a file for reading and writing, creating it if it does not exist. */
   File open(String path) throws IOException;
+
+  /**
+   * Opens a file without write access, which a read-only file system refuses. Throws {@code
+   * NoSuchFileException} if it does not exist.
+   */
+  default File openForReading(String path) throws IOException {
+    if (!exists(path)) {
+      throw new NoSuchFileException(path);
+    }
+    return open(path);
+  }
 
   /**
    * Opens an existing file to write bulk data that is rarely read, from {@code position} on, which

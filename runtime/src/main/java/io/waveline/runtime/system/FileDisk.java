@@ -51,6 +51,11 @@ public final class FileDisk implements Disk {
     return new OpenFile(path, FileChannel.open(prepareTarget(path), CREATE, READ, WRITE));
   }
 
+  @Override
+  public File openForReading(String path) throws IOException {
+    return new OpenFile(path, FileChannel.open(root.resolve(path), READ));
+  }
+
   /**
    * Bypasses the page cache where the file system allows it; see
    * journal/decisions/segment-copies.md.
@@ -78,7 +83,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public byte[] readAll(String path) throws IOException {
-    try (File file = new OpenFile(path, FileChannel.open(root.resolve(path), READ))) {
+    try (File file = openForReading(path)) {
       return file.read(0, Math.toIntExact(file.getSize()));
     }
   }

@@ -159,6 +159,8 @@ public final class NodeServer implements Closeable {
               dataDirectory.resolve(RELAY_DIRECTORY),
               credentials,
               new Relay.Discovery(seeds.clusterId(), List.of(), () -> seeds),
+              // Above this, the analyzer deletes old raw records to make room for the spool.
+              settings.getPipelineConfig().retention().minFreeBytes() / 2,
               relayRuntime ->
                   network.createClient(
                       relayRuntime.getLoop(),

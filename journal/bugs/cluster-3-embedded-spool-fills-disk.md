@@ -1,0 +1,18 @@
+# cluster-3: an embedded relay filled its analyzer's disk, and the cluster deadlocked
+
+**Found by** an independent model testing the cluster core.
+
+**How it showed.** Of three analyzers, node 0 had `relay:` and less free space than `max_spool_bytes`. The other two were down until the spool had taken
+all of it. After node 1 returned, nothing was published within 140 s.
+
+**Cause.** Only `max_spool_bytes` bounded the spool. It shrinks after a commit, and a commit needs the control log on the same disk.
+
+**Fix.** An embedded relay treats the disk as full when a write would leave less than half of `min_free_mib` free, or less than the spool's own size if
+that is smaller. A stopping relay may use half of that reserve for the chunks in its memory.
+
+**Rejected.** With all of `min_free_mib` as the reserve, a node whose raw records are limited by that setting has no room for any spool. Without the
+second bound, the same holds for any disk that has less free space than the reserve.
+
+**Cost.** One `statfs` for each write of an embedded relay. With the default, its spool has up to 512 MiB less room on a full disk.
+
+**Test.** `SpoolTest.leavesTheReserveOrHalfOfTheSpaceFree`.
