@@ -47,6 +47,9 @@ public interface ControlLog<R> extends Membership {
   /** Runs {@link CopyStore#verifyCopies} on each store of this node, and rewrites its log file. */
   void verifyCopies(Runnable onFinished);
 
+  /** See {@link CopyStore#findUnrepairedDamage}. */
+  Optional<String> findUnrepairedDamage();
+
   /** Returns the index of the last applied entry. */
   long getAppliedIndex();
 

@@ -1,5 +1,6 @@
 package io.waveline.consensus;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A node's copies of data that the log refers to but does not contain. */
@@ -24,6 +25,13 @@ public interface CopyStore {
    */
   default void verifyCopies(Runnable onFinished) {
     onFinished.run();
+  }
+
+  /**
+   * Describes the damage that {@link #verifyCopies} found and the following pass did not repair.
+   */
+  default Optional<String> findUnrepairedDamage() {
+    return Optional.empty();
   }
 
   /** Returns how many members with complete stores it takes to read the data. */

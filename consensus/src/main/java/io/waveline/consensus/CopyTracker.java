@@ -3,6 +3,7 @@ package io.waveline.consensus;
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Completes this node's {@link CopyStore}s after a start, a change of the Raft group or a loss of
@@ -62,6 +63,12 @@ final class CopyTracker {
 
   void verifyCopies(Runnable onFinished) {
     verifyFromStore(0, () -> store.rewriteFile(onFinished));
+  }
+
+  Optional<String> findUnrepairedDamage() {
+    return copyStores.stream()
+        .flatMap(progress -> progress.copyStore.findUnrepairedDamage().stream())
+        .findFirst();
   }
 
   private void verifyFromStore(int storeIndex, Runnable onFinished) {

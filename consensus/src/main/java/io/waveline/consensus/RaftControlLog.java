@@ -185,6 +185,11 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   }
 
   @Override
+  public Optional<String> findUnrepairedDamage() {
+    return copies.findUnrepairedDamage();
+  }
+
+  @Override
   public long getAppliedIndex() {
     return raft.getState().lastApplied();
   }
@@ -269,6 +274,8 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   private boolean isCaughtUp() {
     return raft.isActive()
         && fence.isIntact()
+        // A sole voter stays the leader while it cannot write.
+        && store.getStallMs() < 2 * raft.getHeartbeatTimeoutMs()
         && (isLeader() || freshness.isFresh(loop.getMonotonicMs()))
         && directory.findMember(localMember.id()).isPresent();
   }

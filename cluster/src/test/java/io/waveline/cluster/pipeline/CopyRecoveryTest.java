@@ -12,6 +12,7 @@ import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.TopologyBuilder;
+import io.waveline.runtime.Disk;
 import io.waveline.storage.segment.Retention;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -893,6 +894,83 @@ class CopyRecoveryTest {
 
     cluster.waitUntil(() -> cluster.getAnalyzer(2).isReady());
     cluster.assertOfflineDigests(2, WINDOW_COUNT);
+  }
+
+  @Test
+  void verificationRepairsTheSegmentsBehindADamagedHeader() throws IOException {
+    PipelineCluster cluster = new PipelineCluster(2);
+    publishWindows(cluster);
+    damageSegmentFiles(cluster, 0, "header");
+    verifyDisk(cluster, 0);
+    assertThat(cluster.getAnalyzer(0).getControlLog().findUnrepairedDamage()).isEmpty();
+
+    removeAndStop(cluster, 0, 1);
+    cluster.getMachine(0).kill();
+    cluster.startNode(0);
+    cluster.waitUntil(() -> cluster.getAnalyzer(0).isReady());
+
+    assertThat(cluster.verifyWindow(0, 1).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"header", "content", "truncation"})
+  void verificationFailsWhileAnAbsentMemberHasTheOnlyGoodCopy(String damage) throws IOException {
+    PipelineCluster cluster = new PipelineCluster(3);
+    cluster.getMachine(1).kill();
+    cluster.simulation.runFor(10_000);
+    publishWindows(cluster);
+    cluster.getMachine(2).kill();
+    damageSegmentFiles(cluster, 0, damage);
+    cluster.getMachine(0).kill();
+    List.of(0, 1).forEach(cluster::startNode);
+    cluster.simulation.runFor(60_000);
+
+    verifyDisk(cluster, 0);
+    assertThat(cluster.getAnalyzer(0).getControlLog().findUnrepairedDamage())
+        .hasValueSatisfying(message -> assertThat(message).contains("absent members [2]"));
+
+    cluster.startNode(2);
+    cluster.waitUntil(() -> cluster.getAnalyzer(0).getControlLog().isProbablyAlive(2));
+    verifyDisk(cluster, 0);
+    assertThat(cluster.getAnalyzer(0).getControlLog().findUnrepairedDamage()).isEmpty();
+    replaceDisk(cluster, 2);
+    cluster.waitUntil(() -> cluster.getAnalyzer(2).isReady());
+    assertThat(cluster.verifyWindow(0, 1).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  @Test
+  void verificationFailsForABlobWithoutAGoodCopy() throws IOException {
+    PipelineCluster cluster = new PipelineCluster(1);
+    publishWindows(cluster);
+    String path =
+        "blobs/"
+            + cluster
+                .getAnalyzer(0)
+                .getState()
+                .getRecentWindow(PipelineCluster.getWindowStartMs(0))
+                .verdictHash();
+    cluster.getMachine(0).getDisk().corrupt(path);
+
+    verifyDisk(cluster, 0);
+
+    assertThat(cluster.getAnalyzer(0).getControlLog().findUnrepairedDamage())
+        .hasValueSatisfying(message -> assertThat(message).startsWith(path));
+  }
+
+  private static void damageSegmentFiles(PipelineCluster cluster, int id, String damage)
+      throws IOException {
+    Disk disk = cluster.getMachine(id).getDisk();
+    for (String name : disk.list("segments")) {
+      try (Disk.File file = disk.open("segments/" + name)) {
+        if (name.endsWith(".seg") && damage.equals("truncation")) {
+          file.truncate(100);
+        } else if (name.endsWith(".seg")) {
+          int position = damage.equals("header") ? 20 : 100;
+          file.write(position, new byte[] {(byte) (file.read(position, 1)[0] ^ 1)}, 0, 1);
+        }
+        file.sync();
+      }
+    }
   }
 
   private static void publishErasureCodedWindows(PipelineCluster cluster) {

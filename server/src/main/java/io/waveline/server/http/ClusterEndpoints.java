@@ -82,6 +82,13 @@ final class ClusterEndpoints {
             analyzer ->
                 diskVerification.pollRequest(requestId, analyzer.getControlLog()::verifyCopies)
                     && analyzer.isReady());
+    if (isVerified) {
+      node.query(analyzer -> analyzer.getControlLog().findUnrepairedDamage())
+          .ifPresent(
+              damage -> {
+                throw new ConflictResponse(damage);
+              });
+    }
     Responses.sendJson(context, Map.of("verified", isVerified));
   }
 

@@ -539,7 +539,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/node/verify:
     post:
-      summary: Has the answering node read all its stored copies. It answers 503 while it repairs damaged ones.
+      summary: Has the answering node read all its stored copies. It answers 503 while it repairs damaged ones, and 409 if it cannot.
       parameters:
         - name: request_id
           in: query

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -42,6 +43,7 @@ public final class ReplicatedBlobStore implements BlobStore, CopyStore {
   private @Nullable Supplier<? extends Collection<ContentHash>> retainedBlobs;
   private Iterator<ContentHash> remainingRepairs = Collections.emptyIterator();
   private Set<ContentHash> previouslyMissing = Set.of();
+  private Set<ContentHash> damagedHashes = Set.of();
   private int activeRepairCount;
   private boolean complete;
 
@@ -153,7 +155,23 @@ public final class ReplicatedBlobStore implements BlobStore, CopyStore {
     reportLoss(
         onResult -> localBlobs.detectDamagedFiles(retained, onResult),
         onResult -> localFragments.detectDamagedFiles(retained, onResult),
-        onFinished);
+        () -> {
+          retained.removeIf(hash -> !localBlobs.hasEntry(hash) && !lostHashes.contains(hash));
+          retained.removeIf(localBlobs::isValid);
+          damagedHashes = retained;
+          onFinished.run();
+        });
+  }
+
+  @Override
+  public Optional<String> findUnrepairedDamage() {
+    Set<ContentHash> dispersed = listDispersedBlobs();
+    return (retainedBlobs == null ? List.<ContentHash>of() : retainedBlobs.get())
+        .stream()
+            .filter(damagedHashes::contains)
+            .filter(hash -> !localBlobs.isValid(hash) && !dispersed.contains(hash))
+            .findFirst()
+            .map("blobs/%s is missing or corrupt, and no reachable node has a copy"::formatted);
   }
 
   private void handleMessage(PeerMessage message) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -32,8 +33,13 @@ final class SegmentCatchUp {
    *
    * @param awaitedIds the absent members without which a retained segment has too few fragments
    * @param firstAwaitedWindowMs the oldest window with such a segment, or {@code Long.MAX_VALUE}
+   * @param unaskedIds the members whose copies the pass could not list
    */
-  record Result(boolean complete, Set<Integer> awaitedIds, long firstAwaitedWindowMs) {}
+  record Result(
+      boolean complete,
+      Set<Integer> awaitedIds,
+      long firstAwaitedWindowMs,
+      Set<Integer> unaskedIds) {}
 
   private final EventLoop loop;
   private final int localId;
@@ -191,8 +197,13 @@ final class SegmentCatchUp {
     if (complete) {
       failureStartTimesMs.clear();
     }
+    Set<Integer> unaskedIds = new TreeSet<>(queriedIds);
+    unaskedIds.addAll(absentIds);
+    unaskedIds.remove(localId);
+    listedIds.forEach(unaskedIds::remove);
     onFinished.accept(
-        new Result(complete, awaitedIds, findFirstAwaitedWindowMs().orElse(Long.MAX_VALUE)));
+        new Result(
+            complete, awaitedIds, findFirstAwaitedWindowMs().orElse(Long.MAX_VALUE), unaskedIds));
   }
 
   private void addSource(int peerId, ListedCopy copy) {

@@ -4,6 +4,7 @@ import io.waveline.consensus.CopyStore;
 import io.waveline.consensus.Membership;
 import io.waveline.runtime.EventLoop;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -27,6 +28,9 @@ final class SegmentCopies implements CopyStore {
   private final SegmentScrubber scrubber;
   private Set<Integer> awaitedIds = Set.of();
   private long nextRetryMs;
+
+  /** The members that the last complete pass could not ask for copies. */
+  private Set<Integer> unaskedIds = Set.of();
 
   /** An awaited window whose commit can show that its segment is unused, or the maximum value. */
   private long uncommittedWindowMs = Long.MAX_VALUE;
@@ -76,7 +80,21 @@ final class SegmentCopies implements CopyStore {
   @Override
   public void verifyCopies(Runnable onFinished) {
     scrubber.restartFullPass();
-    scrubber.runAfterFullPass(onFinished);
+    scrubber.runAfterFullPass(
+        () -> {
+          // A member that an earlier pass could not ask may have returned.
+          reportLossIf(findUnrepairedDamage().isPresent());
+          reportLostFiles(onFinished);
+        });
+  }
+
+  @Override
+  public Optional<String> findUnrepairedDamage() {
+    return unaskedIds.isEmpty() || !(dataLog.hasDamage() || indexLog.hasDamage())
+        ? Optional.empty()
+        : Optional.of(
+            "segments on this disk are damaged, and the absent members %s may have their only copies; start those members and repeat the command, unless their disks are lost"
+                .formatted(unaskedIds));
   }
 
   /** A member that is being added has lost no fragment. */
@@ -96,7 +114,7 @@ final class SegmentCopies implements CopyStore {
   void runMaintenance() {
     for (SegmentLog log : List.of(dataLog, indexLog)) {
       log.syncLengths();
-      if (!membership.areCopiesMissing()) {
+      if (!membership.areCopiesMissing() && (unaskedIds.isEmpty() || !log.hasLostFiles())) {
         log.recordRepairedLoss();
       }
     }
@@ -136,6 +154,7 @@ final class SegmentCopies implements CopyStore {
         result -> {
           if (result.complete()) {
             awaitedIds = result.awaitedIds();
+            unaskedIds = result.unaskedIds();
             long windowMs = result.firstAwaitedWindowMs();
             uncommittedWindowMs = windowMs >= firstUncommittedMs ? windowMs : Long.MAX_VALUE;
             nextRetryMs = loop.getMonotonicMs() + ABSENT_HOLDER_RETRY_MS;

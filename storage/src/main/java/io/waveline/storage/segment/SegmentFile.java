@@ -3,6 +3,7 @@ package io.waveline.storage.segment;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
+import io.waveline.common.InvalidInputException;
 import io.waveline.common.LittleEndian;
 import io.waveline.runtime.Disk;
 import java.io.IOException;
@@ -157,6 +158,17 @@ record SegmentFile(Disk disk, String directory, long number) {
       }
     }
     return unreadable;
+  }
+
+  /** Returns the offset up to which a start would find the entries, or 0 after a failure. */
+  long findScannedBytes() {
+    try {
+      // Opening would create a file that retention has just deleted.
+      List<Entry> entries = disk.exists(getPath()) ? scanEntries() : List.of();
+      return entries.isEmpty() ? FIRST_ENTRY_OFFSET : entries.getLast().getEndOffset();
+    } catch (InvalidInputException | IOException _) {
+      return 0;
+    }
   }
 
   private static long computeChecksum(byte[] header) {

@@ -48,12 +48,15 @@ final class SegmentLog {
 
   private record Written(List<Entry> entries, long freeBytes) {}
 
+  private record Scan(long scannedBytes, Set<Entry> unreadable) {}
+
   private static final class FileState {
     final SegmentFile file;
     final List<Entry> entries = new ArrayList<>();
     long size = SegmentFile.FIRST_ENTRY_OFFSET;
     long lastWindowMs = Long.MIN_VALUE;
     long attemptCountAtWrite;
+    boolean isDamaged;
     long syncedBytes = SegmentFile.FIRST_ENTRY_OFFSET;
 
     FileState(SegmentFile file) {
@@ -74,6 +77,10 @@ final class SegmentLog {
   private final List<FileState> files = new ArrayList<>();
   private final Map<SegmentId, Entry> entries = new LinkedHashMap<>();
   private final Set<SegmentId> unreadableIds = new HashSet<>();
+
+  /** The unreadable entries behind a damaged header. Their content is readable until a restart. */
+  private final Set<Entry> unscannedEntries = new HashSet<>();
+
   private final Set<SegmentId> duplicateFragmentIds = new HashSet<>();
   private final Deque<Append> queue = new ArrayDeque<>();
 
@@ -94,6 +101,7 @@ final class SegmentLog {
   private boolean failing;
   private boolean initialized;
   private boolean hasUnsyncedNames;
+  private boolean hasLostFiles;
 
   /** Scans the files; blocks. {@code nextWindowMs} is the first uncommitted window. */
   SegmentLog(
@@ -118,7 +126,8 @@ final class SegmentLog {
     }
     sortFiles();
     initialized = disk.exists(directory + "/" + INITIALIZED_NAME);
-    incompleteAtStart = loadSyncedLengths() || (!initialized && presentFiles.isEmpty());
+    hasLostFiles = loadSyncedLengths();
+    incompleteAtStart = hasLostFiles || (!initialized && presentFiles.isEmpty());
   }
 
   /** Returns whether the scan lacked synced segments, or found a new or emptied directory. */
@@ -134,6 +143,10 @@ final class SegmentLog {
     onUnreadable = listener;
   }
 
+  boolean hasLostFiles() {
+    return hasLostFiles;
+  }
+
   /** Records that the lost segments were fetched again, so that a later start reports no loss. */
   void recordRepairedLoss() {
     if (initialized && obsoleteLengths.isEmpty()) {
@@ -141,6 +154,7 @@ final class SegmentLog {
     }
     List<SyncedLength> lengths = List.copyOf(obsoleteLengths);
     obsoleteLengths.clear();
+    hasLostFiles = false;
     initialized = true;
     loop.runIo(
         () -> {
@@ -190,7 +204,9 @@ final class SegmentLog {
     loop.offloadIo(
         () -> Optional.of(entry.file().readContent(entry)),
         content -> {
-          unreadableIds.remove(id);
+          if (!unscannedEntries.contains(entry)) {
+            unreadableIds.remove(id);
+          }
           onResult.accept(content);
         },
         failure -> {
@@ -206,7 +222,7 @@ final class SegmentLog {
     return files.stream().map(state -> state.file).toList();
   }
 
-  /** Reads the segments of {@code file}, with the effect of {@link #read}. */
+  /** Reads the headers and the segments of {@code file}, with the effect of {@link #read}. */
   void verifyFile(SegmentFile file, Runnable onFinished) {
     List<Entry> verified =
         files.stream()
@@ -215,11 +231,18 @@ final class SegmentLog {
             .filter(this::isCurrent)
             .toList();
     loop.offloadIo(
-        () -> Set.copyOf(file.findUnreadableEntries(verified)),
-        unreadable -> {
+        () -> new Scan(file.findScannedBytes(), Set.copyOf(file.findUnreadableEntries(verified))),
+        scan -> {
+          if (verified.stream().anyMatch(entry -> entry.getEndOffset() > scan.scannedBytes())) {
+            closeDamagedFile(file);
+          }
           int addedCount = 0;
+          verified.forEach(unscannedEntries::remove);
           for (Entry entry : verified.stream().filter(this::isCurrent).toList()) {
-            if (!unreadable.contains(entry)) {
+            if (entry.getEndOffset() > scan.scannedBytes()) {
+              unscannedEntries.add(entry);
+            }
+            if (!scan.unreadable().contains(entry) && !unscannedEntries.contains(entry)) {
               unreadableIds.remove(entry.id());
             } else if (markUnreadable(entry)) {
               addedCount++;
@@ -231,6 +254,18 @@ final class SegmentLog {
           onFinished.run();
         },
         _ -> onFinished.run());
+  }
+
+  /** A start would not find the entries that are appended behind a damaged header. */
+  private void closeDamagedFile(SegmentFile file) {
+    if (openFile != null && openFile.file.equals(file)) {
+      openFile.isDamaged = true;
+    }
+  }
+
+  /** Returns whether a retained copy is unreadable, or a lost file may have had one. */
+  boolean hasDamage() {
+    return hasLostFiles || unreadableIds.stream().anyMatch(id -> !isTooOld(id.windowStartMs()));
   }
 
   /** Returns false if {@code entry} was unreadable already. */
@@ -392,6 +427,7 @@ final class SegmentLog {
           if (!lost.isEmpty()) {
             LOG.error(
                 "{} files in {} have vanished; fetching them from peers", lost.size(), directory);
+            hasLostFiles = true;
             lost.forEach(this::removeFile);
             lost.forEach(file -> obsoleteLengths.add(file.getSyncedLength()));
             if (lost.contains(openFile)) {
@@ -534,6 +570,7 @@ final class SegmentLog {
   private void removeFile(FileState file) {
     files.remove(file);
     file.entries.forEach(entry -> entries.remove(entry.id(), entry));
+    file.entries.forEach(unscannedEntries::remove);
     unreadableIds.retainAll(entries.keySet());
     duplicateFragmentIds.retainAll(entries.keySet());
     storedBytes -= file.size;
@@ -549,7 +586,8 @@ final class SegmentLog {
   }
 
   private boolean isFull(FileState file) {
-    return file.size >= getFileSizeLimit()
+    return file.isDamaged
+        || file.size >= getFileSizeLimit()
         || (!file.entries.isEmpty()
             && file.lastWindowMs - file.entries.getFirst().id().windowStartMs()
                 >= retention.maxAgeMs() / MIN_FILE_COUNT);

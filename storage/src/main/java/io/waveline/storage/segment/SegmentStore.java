@@ -74,7 +74,8 @@ public final class SegmentStore {
             repair::getCatchUpDelayMs,
             onFinished -> {
               if (nextWindowMs.getAsLong() == Long.MIN_VALUE) {
-                onFinished.accept(new SegmentCatchUp.Result(true, Set.of(), Long.MAX_VALUE));
+                onFinished.accept(
+                    new SegmentCatchUp.Result(true, Set.of(), Long.MAX_VALUE, Set.of()));
               } else {
                 new SegmentCatchUp(
                         loop,
