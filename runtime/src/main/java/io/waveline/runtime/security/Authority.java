@@ -59,8 +59,8 @@ public final class Authority {
   }
 
   /**
-   * Creates credentials under {@code root}. If it already has an authority, this keeps it and the
-   * tokens, so that deployed credentials stay valid, and issues new certificates.
+   * Creates credentials under {@code root}. If it already has an authority, this keeps its key and
+   * the tokens, so that deployed credentials stay valid, and issues new certificates.
    *
    * @param hosts the names and addresses under which HTTPS clients reach the nodes
    */
@@ -72,7 +72,7 @@ public final class Authority {
             .toArray(GeneralName[]::new);
     try {
       Authority authority = new Authority(root);
-      authority.createIfAbsent();
+      authority.createOrRenew();
       for (Permission permission : Permission.values()) {
         authority.issueDirectory(permission, new GeneralNames(names));
       }
@@ -81,9 +81,15 @@ public final class Authority {
     }
   }
 
-  private void createIfAbsent()
+  private void createOrRenew()
       throws IOException, GeneralSecurityException, OperatorCreationException {
     if (FileChecks.exists(authorityDirectory.resolve(Credentials.CERTIFICATE_FILE))) {
+      // Certificates of the same subject and key trust each other's signatures.
+      writeAuthority(
+          new KeyPair(
+              PemFiles.readCertificate(authorityDirectory.resolve(Credentials.CERTIFICATE_FILE))
+                  .getPublicKey(),
+              PemFiles.readKey(authorityDirectory.resolve(Credentials.KEY_FILE))));
       return;
     }
     for (Permission permission : Permission.values()) {
@@ -95,7 +101,11 @@ public final class Authority {
     }
     writeSecret(authorityDirectory.resolve(Credentials.READ_TOKEN_FILE), generateToken());
     writeSecret(authorityDirectory.resolve(Credentials.WRITE_TOKEN_FILE), generateToken());
-    KeyPair keys = generateKeys();
+    writeAuthority(generateKeys());
+  }
+
+  private void writeAuthority(KeyPair keys)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
     X509v3CertificateBuilder certificate =
         startCertificate(ISSUER, keys.getPublic(), keys.getPublic())
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
