@@ -147,6 +147,9 @@ tests:
       - {series: 'up{job="waveline-connector",instance="a"}', values: 0x40}
       - {series: 'waveline_route_connector_switches{instance="b",state="disconnected"}', values: 2x40}
       - {series: 'waveline_route_connector_switches{instance="c",state="known"}', values: 9x40}
+      - {series: 'waveline_route_connector_writer{instance="b"}', values: 1x40}
+      - {series: 'waveline_route_connector_switches{instance="standby",state="disconnected"}', values: 2x40}
+      - {series: 'waveline_route_connector_writer{instance="standby"}', values: 0x40}
       - {series: 'waveline_kafka_connector_lag_seconds{instance="d"}', values: 0+15x40}
       - {series: 'waveline_counter_connector_failures_total{instance="e"}', values: 0+1x40}
     promql_expr_test:

@@ -164,7 +164,9 @@ groups:
         annotations:
           summary: Connector {{ $labels.instance }} does not answer.
       - alert: WavelineRoutesUnknown
-        expr: sum without (state) (waveline_route_connector_switches{state!="known"}) > 0
+        expr: >-
+          sum without (state) (waveline_route_connector_switches{state!="known"}) > 0
+          unless waveline_route_connector_writer == 0
         for: 5m
         labels: {severity: warning}
         annotations:
