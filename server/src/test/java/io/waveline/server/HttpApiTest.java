@@ -193,6 +193,7 @@ class HttpApiTest {
           GET    | /api/v1/trace?source=s0        |                                           | 400 | source must be
           GET    | /api/v1/trace?time_ms=1        |                                           | 404 | retained from
           GET    | /api/v1/absent                 |                                           | 404 | not found
+          POST   | /api/v1/links/core1/supersede  | {"comment":"x\\ud83d"}                    | 400 | surrogate pair
           POST   | /api/v1/links/core1/supersede  | {"comment":"x"}                           | 409 | no open alarm
           POST   | /api/v1/links/core1/supersede  | {}                                        | 400 | comment must
           POST   | /api/v1/routes                 | {"time_ms":1700000021000,"device":"s0","prefix":"10.0.0.0/8","next_hops":[]} | 400 | must end with a watermark

@@ -1,5 +1,7 @@
 package io.waveline.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
@@ -27,6 +29,9 @@ final class AlarmEndpoints {
       if (comment == null || comment.isBlank() || comment.length() > MAX_COMMENT_LENGTH) {
         throw new InvalidInputException(
             "comment must give the reason in 1 to " + MAX_COMMENT_LENGTH + " characters");
+      }
+      if (!UTF_8.newEncoder().canEncode(comment)) {
+        throw new InvalidInputException("comment has half of a surrogate pair, which is no text");
       }
       if (muteMinutes != null && (muteMinutes < 1 || muteMinutes > MAX_MUTE_MINUTES)) {
         throw new InvalidInputException(
