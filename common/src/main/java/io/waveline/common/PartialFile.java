@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
@@ -14,8 +13,9 @@ public final class PartialFile implements Closeable {
   private final Path target;
   private final Path path;
 
-  public PartialFile(Path target) {
-    this.target = target;
+  /** If {@code file} is a symbolic link, its target is replaced. */
+  public PartialFile(Path file) throws IOException {
+    target = FileChecks.exists(file) ? file.toRealPath() : file;
     // Runs can overlap, so each writes a file of its own.
     path = Path.of(target + "." + UUID.randomUUID() + ".partial");
   }
@@ -28,8 +28,11 @@ public final class PartialFile implements Closeable {
   /** Durably replaces the targets, after the content of all of {@code files} is synced. */
   public static void replaceTargets(PartialFile... files) throws IOException {
     for (PartialFile file : files) {
-      if (FileChecks.isDirectory(file.target, LinkOption.NOFOLLOW_LINKS)) {
-        throw new IOException(file.target + ": expected a file, got a directory");
+      if (FileChecks.exists(file.target)) {
+        if (!FileChecks.isRegularFile(file.target)) {
+          throw new IOException(file.target + ": expected a regular file");
+        }
+        Files.setPosixFilePermissions(file.path, Files.getPosixFilePermissions(file.target));
       }
       syncPath(file.path);
     }
