@@ -78,6 +78,10 @@ launch_waveline() {
       *) options+=(-XX:+UseParallelGC -XX:GCTimeRatio=12 -XX:InitialRAMPercentage=0.5) ;;
     esac
   fi
+  # The JVM decodes arguments by the locale, and the one of cron and systemd has only ASCII.
+  case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in
+    C | POSIX) export LC_ALL=C.UTF-8 ;;
+  esac
   # Only the tools, and the help that lists them, have the simulator on their class path.
   case ${1:-} in
     demo | simulate | evaluate | bench | -* | '') class_path+=:${jar%.jar}-tools.jar ;;

@@ -59,7 +59,13 @@ public final class Waveline {
   public static void main(String[] arguments) {
     // Digests cover formatted numbers, whose digits and separators depend on the locale.
     Locale.setDefault(Locale.ROOT);
-    System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
+    CommandLine commandLine = createCommandLine(selectSubcommands(arguments));
+    int status = commandLine.execute(arguments);
+    if (status == ExitCode.OK && (commandLine.getOut().checkError() || System.out.checkError())) {
+      System.err.println("waveline: cannot write to standard output, so the output is incomplete");
+      status = ExitCode.SOFTWARE;
+    }
+    System.exit(status);
   }
 
   /** Returns only the named subcommand, if any: reflection on all of them delays every start. */

@@ -10,6 +10,8 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Security;
+import java.util.List;
 import java.util.jar.Attributes;
 import java.util.jar.Manifest;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,46 @@ class LauncherTest {
 
     assertThat(runScript(script, directory.resolve("a.jar")))
         .contains("-XX:AOTCache=", "-XX:-AOTAdapterCaching");
+  }
+
+  static final class ArgumentPrinter {
+    private ArgumentPrinter() {}
+
+    static void main(String[] arguments) {
+      System.out.println(arguments[0]);
+    }
+  }
+
+  @Test
+  void keepsNonAsciiArgumentsWithoutALocale() throws Exception {
+    String script =
+        """
+        source ../../bin/launch.sh
+        unset LANG LC_ALL LC_CTYPE
+        main_class='io.waveline.cli.LauncherTest$ArgumentPrinter'
+        launch_waveline "$0/bin/java" "$1" $'M\\xc3\\xbcller'
+        """;
+
+    assertThat(runScript(script, Path.of(getLocation(ArgumentPrinter.class).toURI())))
+        .isEqualTo("Müller\n");
+  }
+
+  @Test
+  void failsIfTheOutputCannotBeWritten() throws Exception {
+    Process process =
+        Commands.prepareJvm(List.of(), Waveline.class, "status", "--help")
+            .redirectOutput(Path.of("/dev/full").toFile())
+            .start();
+
+    assertThat(process.waitFor()).isEqualTo(1);
+  }
+
+  @Test
+  void packageHasTheModulesOfKafkasKerberosLogin() throws Exception {
+    assertThat(Files.readString(Path.of("../../bin/package")))
+        .contains(
+            Class.forName("com.sun.security.auth.module.Krb5LoginModule").getModule().getName(),
+            Security.getProvider("JdkSASL").getClass().getModule().getName());
   }
 
   private static String runScript(String script, Path jar) throws Exception {
