@@ -3,6 +3,7 @@ package io.waveline.coverage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.coverage.ExportGenerator.ExportStream;
 import io.waveline.coverage.StreamTally.SequenceUnit;
 import java.util.List;
@@ -213,6 +214,15 @@ class CoverageStatusTest {
     ExportGenerator generator = createFabricWithNewRacks(otherIntervalSeconds, intervalSeconds, 41);
     generator.assertStatusIsRight(90, second -> second < 40 || second >= 40 + intervalSeconds);
     assertThat(generator.results.subList(8, 10)).anyMatch(result -> result.coverage() < 0.95);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-20", message = "windows with a wrong status")
+  void countsTheLossOfRacksThatFlushOnlyOnceInTheFirstCycle() {
+    ExportGenerator generator = createFabric(16, 0, 0);
+    generator.streams.forEach(stream -> stream.recordRate = second -> second % 5 == 0 ? 500 : 0);
+    generator.streams.subList(0, 4).forEach(stream -> stream.addLoss(1, 1e9, 1));
+    generator.assertStatusIsRight(10);
   }
 
   /** The last 8 of 32 racks have their first flush in {@code startSecond}. */

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
 import org.junit.jupiter.api.Test;
@@ -161,6 +162,17 @@ class StaleTemplateTest {
     sendIpfix(2, 2, buildSet(256, record, record, record, record));
     admission.finish();
     assertThat(sink.records).isEmpty();
+  }
+
+  /** The lost datagram, number 2, has exchanged the addresses of the template. */
+  @Test
+  @ExpectedFailure(bug = "known-11", message = "records decoded with the former template")
+  void runningRelayDecodesNothingAfterItMissedATemplateOfEqualLength() {
+    sendNetflow9(0, 9_000_000, 1, buildNetflow9Template(256, FIELDS));
+
+    sendNetflow9(2, 9_002_000, 3, DATA);
+
+    assertThat(sink.records).as("records decoded with the former template").isEmpty();
   }
 
   @Test

@@ -86,6 +86,13 @@ final class SampleGaps {
     source.agentSampleCount = sampleCount;
   }
 
+  /** In a new datagram, a repeated number shows that the numbers do not count samples. */
+  void addRepeatedSample() {
+    if (isInOrder) {
+      remainingProbationSamples = PROBATION_SAMPLE_COUNT;
+    }
+  }
+
   SampleGap getGap() {
     return SampleGap.of(gapSamples, gapDatagrams);
   }

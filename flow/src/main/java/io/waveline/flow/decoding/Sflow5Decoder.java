@@ -222,6 +222,7 @@ final class Sflow5Decoder {
     if (source.hasSample && sample.isObsoletedBy(source.counters)) {
       // Another copy, or a later datagram, has stated its drops.
       writer.markDropCountPartial();
+      agent.gaps.addRepeatedSample();
       return;
     }
     int dropCount = agent.drops.countNewDrops(source, sample, record.samplingInterval);
