@@ -1,5 +1,6 @@
 package io.waveline.connectors.counters;
 
+import io.waveline.common.InvalidInputException;
 import io.waveline.common.Metrics;
 import io.waveline.connectors.ClusterTopology;
 import io.waveline.connectors.ConcurrentRequests;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,12 +53,9 @@ public final class CounterConnector implements AutoCloseable {
     this.clock = clock;
     for (PrometheusConfig entry : config.prometheus()) {
       String label = entry.url() + " (" + entry.preset().name().toLowerCase(Locale.ROOT) + "): ";
-      sources.add(new PrometheusSource(entry, configFile));
-      pollers.add(
-          new CounterPoller(
-              sources.getLast(),
-              entry.preset(),
-              warning -> logOnce(loggedWarnings, label + warning)));
+      Consumer<String> warnings = warning -> logOnce(loggedWarnings, label + warning);
+      sources.add(new PrometheusSource(entry, configFile, warnings));
+      pollers.add(new CounterPoller(sources.getLast(), entry.preset(), warnings));
     }
     client = config.openClient(configFile);
     clusterTopology = new ClusterTopology(client);
@@ -89,7 +88,7 @@ public final class CounterConnector implements AutoCloseable {
                       current,
                       nowMs,
                       sample -> sender.addSample(sample, current.version().untilMs()));
-                } catch (IOException failure) {
+                } catch (IOException | InvalidInputException failure) {
                   recordFailure(failure);
                 }
 
@@ -129,7 +128,7 @@ public final class CounterConnector implements AutoCloseable {
   private void refreshTopology(long nowMs) {
     try {
       schedule = clusterTopology.fetchSchedule();
-    } catch (IOException failure) {
+    } catch (IOException | InvalidInputException failure) {
       recordFailure(failure);
     }
     TopologySchedule.Version version = schedule.findVersion(nowMs).orElse(null);
@@ -138,7 +137,7 @@ public final class CounterConnector implements AutoCloseable {
     }
   }
 
-  private void recordFailure(IOException failure) {
+  private void recordFailure(Exception failure) {
     failureCount.incrementAndGet();
     latestFailure = failure.getMessage();
     logOnce(loggedFailures, String.valueOf(failure.getMessage()));

@@ -24,7 +24,7 @@ import java.util.stream.Gatherers;
  */
 final class CounterPoller {
   /** The analysis keeps a sample for 65 s, and needs two of them. */
-  private static final long MAX_AGE_MS = 60_000;
+  static final long MAX_AGE_MS = 60_000;
 
   private static final int TARGETS_PER_QUERY = 100;
   private static final int CONCURRENCY = 4;

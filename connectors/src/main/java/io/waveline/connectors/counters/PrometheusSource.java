@@ -1,11 +1,13 @@
 package io.waveline.connectors.counters;
 
+import com.google.common.collect.Sets;
 import io.waveline.common.Json;
 import io.waveline.connectors.JsonApi;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +43,11 @@ final class PrometheusSource implements CounterSource {
   private final MetricSchema schema;
   private final String labelMatchers;
   private final String octetsName;
+  private final Consumer<String> warnings;
 
-  PrometheusSource(PrometheusConfig config, Path configFile) throws IOException {
+  PrometheusSource(PrometheusConfig config, Path configFile, Consumer<String> warnings)
+      throws IOException {
+    this.warnings = warnings;
     api =
         new JsonApi(
             config, configFile, token -> token.contains(" ") ? token : "Bearer " + token, TIMEOUT);
@@ -86,14 +92,7 @@ final class PrometheusSource implements CounterSource {
     for (Series series : result) {
       Map<String, String> labels = series.metric();
       valuesByScrape
-          .computeIfAbsent(
-              List.of(
-                  getTarget(series),
-                  labels.getOrDefault(schema.ifindexLabel(), ""),
-                  labels.getOrDefault(schema.nameLabel(), ""),
-                  labels.getOrDefault("job", ""),
-                  labels.getOrDefault("instance", "")),
-              _ -> new HashMap<>())
+          .computeIfAbsent(getScrapeKey(series), _ -> new HashMap<>())
           .put(
               labels.containsKey(TIME_LABEL) ? TIME_LABEL : labels.getOrDefault("__name__", ""),
               series.parseValue());
@@ -120,7 +119,41 @@ final class PrometheusSource implements CounterSource {
                 BinaryOperator.maxBy(Comparator.comparingLong(PortSample::timeMs)));
           }
         });
+    listAmbiguousPorts(result, timeMs).forEach(samples::remove);
     return List.copyOf(samples.values());
+  }
+
+  /** Returns the target, the port's ifindex and name, the job and the instance. */
+  private List<String> getScrapeKey(Series series) {
+    return Stream.of(
+            schema.targetLabel(), schema.ifindexLabel(), schema.nameLabel(), "job", "instance")
+        .map(label -> series.metric().getOrDefault(label, ""))
+        .toList();
+  }
+
+  /** A job scrapes a device once, so its recent series of one port belong to different devices. */
+  private List<List<String>> listAmbiguousPorts(List<Series> result, long timeMs) {
+    List<List<String>> ports = new ArrayList<>();
+    result.stream()
+        .filter(
+            series ->
+                series.metric().containsKey(TIME_LABEL)
+                    && 1000 * series.parseValue() > timeMs - CounterPoller.MAX_AGE_MS)
+        .collect(Collectors.groupingBy(series -> getScrapeKey(series).subList(0, 4)))
+        .forEach(
+            (key, group) -> {
+              if (group.size() > 1) {
+                ports.add(key.subList(0, 3));
+                warnings.accept(
+                    "ports of target '%s' are left out: one job has several series for each, which differ in %s; select this fabric's with labels"
+                        .formatted(
+                            key.getFirst(),
+                            Sets.symmetricDifference(
+                                group.getFirst().metric().entrySet(),
+                                group.getLast().metric().entrySet())));
+              }
+            });
+    return ports;
   }
 
   @Override
