@@ -165,13 +165,15 @@ class SflowDecodingTest {
   void statesASampleGapOnlyIfTheSamplesAreNumberedConsecutively(
       int firstNumberStep, int sampleCount, int datagramUnits) {
     for (int sequence : new int[] {1, 2, 3, 4, 5, 6, 7, 8, 9, 11}) {
-      byte[] datagram = encode(4, 5, 1, 0x0a000001, 0, sequence, 1000 * sequence, 5);
+      byte[] datagram = encode(4, 5, 1, 0x0a000001, 0, sequence, 1000L * sequence, 5);
       for (int index = 0; index < 5; index++) {
         datagram =
             concat(
                 datagram,
                 buildSflowStructure(
-                    1, encode(4, 100 + firstNumberStep * sequence + index, 7, 1, 0, 0, 7, 8, 0)));
+                    1,
+                    encode(
+                        4, 100L + (long) firstNumberStep * sequence + index, 7, 1, 0, 0, 7, 8, 0)));
       }
       admission.accept(createDatagram(NOW_US, datagram));
     }

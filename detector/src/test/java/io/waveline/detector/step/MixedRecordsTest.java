@@ -32,9 +32,11 @@ import java.util.Random;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** How an exporter packs its records into messages changes nothing in their analysis. */
+@Tag("integration")
 class MixedRecordsTest {
   private static final int EXPORTER_COUNT = 3;
   private static final StarFabric FABRIC = new StarFabric(EXPORTER_COUNT);
