@@ -15,6 +15,7 @@ import io.waveline.protocol.sender.MessageBatch;
 import io.waveline.protocol.sender.OutcomeCounts;
 import io.waveline.protocol.sender.SenderListener;
 import io.waveline.runtime.Endpoint;
+import io.waveline.runtime.simulation.FailingDisk;
 import io.waveline.runtime.simulation.SimulatedDisk;
 import io.waveline.runtime.system.SystemRuntime;
 import java.io.IOException;

@@ -21,6 +21,7 @@ import io.waveline.protocol.sender.OutcomeCounts.Count;
 import io.waveline.runtime.Disk;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.EventLoop.IoWork;
+import io.waveline.runtime.simulation.FailingDisk;
 import io.waveline.runtime.system.FileDisk;
 import io.waveline.runtime.system.SystemRuntime;
 import java.io.IOException;

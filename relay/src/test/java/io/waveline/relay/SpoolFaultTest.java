@@ -10,6 +10,7 @@ import io.waveline.protocol.SkippedSpan;
 import io.waveline.protocol.client.ModelCluster;
 import io.waveline.runtime.Disk;
 import io.waveline.runtime.EventLoop.IoAction;
+import io.waveline.runtime.simulation.FailingDisk;
 import io.waveline.runtime.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.util.ArrayList;

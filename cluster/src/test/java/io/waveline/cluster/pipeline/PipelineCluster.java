@@ -16,6 +16,7 @@ import io.waveline.detector.step.WindowResult;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.protocol.sender.MessageBatch;
+import io.waveline.runtime.Disk;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Environment;
 import io.waveline.runtime.LocalNetwork;
@@ -36,6 +37,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Simulated analyzers of the {@link TestFabric}, whose routes are committed far ahead. */
@@ -52,6 +54,7 @@ final class PipelineCluster {
   boolean erasureCoding;
 
   boolean copiesAcrossZones;
+  UnaryOperator<Disk> diskWrapper = UnaryOperator.identity();
 
   private final List<Member> members;
   private final long maxBufferedBytes;
@@ -171,7 +174,9 @@ final class PipelineCluster {
             process.disk()));
     try {
       analyzers.put(
-          id, Analyzer.start(new Environment(process.loop(), network, process.disk()), config));
+          id,
+          Analyzer.start(
+              new Environment(process.loop(), network, diskWrapper.apply(process.disk())), config));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
