@@ -44,9 +44,9 @@ final class ClusterEndpoints {
     routes.delete("/api/v1/members/{id}", this::removeMember);
   }
 
-  private void sendStatus(Context context) {
+  private void sendStatus(Context context) throws IOException {
     Monitoring monitoring = ClusterMonitoring.assess(node);
-    Responses.sendJson(
+    Responses.streamJson(
         context,
         node.query(analyzer -> ClusterStatus.collect(analyzer, clusterId, secure, monitoring)));
   }
@@ -59,7 +59,7 @@ final class ClusterEndpoints {
         .orElseGet(() -> ClusterMonitoring.assess(node));
   }
 
-  private void foundCluster(Context context) {
+  private void foundCluster(Context context) throws IOException {
     node.query(
             analyzer -> {
               analyzer.getControlLog().requestFounding(FOUNDING_REQUEST_TIMEOUT_MS);
@@ -120,7 +120,7 @@ final class ClusterEndpoints {
                         failure -> callback.accept(Optional.of(failure)))));
   }
 
-  private void removeMember(Context context) {
+  private void removeMember(Context context) throws IOException {
     int memberId = (int) Requests.parseLong("id", context.pathParam("id"), 0, Member.MAX_ID);
     finishChange(
         context,
@@ -134,7 +134,7 @@ final class ClusterEndpoints {
                         failure -> callback.accept(Optional.of(failure)))));
   }
 
-  private void finishChange(Context context, Optional<ChangeFailure> failure) {
+  private void finishChange(Context context, Optional<ChangeFailure> failure) throws IOException {
     if (failure.isPresent()) {
       String reason = failure.get().reason();
       throw failure.get().refused()

@@ -54,9 +54,9 @@ final class FabricEndpoints {
             node, fabric, findPaths(context, fabric), createViews(context, fabric)));
   }
 
-  private void getOverview(Context context) {
+  private void getOverview(Context context) throws IOException {
     FabricAtTime fabric = TimeSelection.loadFabric(node, context);
-    Responses.sendJson(
+    Responses.streamJson(
         context, Overview.createOverview(node, fabric, createViews(context, fabric)));
   }
 

@@ -81,6 +81,8 @@ public final class HttpServer implements Closeable {
               registerProbes(routes, node);
               routes.before("/api/*", Requests::requireValidQuery);
               routes.before("/api/*", new RequestLimits(Runtime.getRuntime().maxMemory()));
+              routes.before("/api/*", new ScanLimiter(Runtime.getRuntime().availableProcessors()));
+              routes.after("/api/*", ScanLimiter::finishScan);
               routes.get(
                   "/metrics",
                   context ->

@@ -2,17 +2,20 @@ package io.waveline.server.http;
 
 import io.javalin.http.Context;
 import io.waveline.common.Json;
-import java.io.ByteArrayOutputStream;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.function.Function;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.StreamWriteFeature;
 
 /** Writes JSON and JSON lines. */
 final class Responses {
   private static final String JSON_LINES = "application/x-ndjson";
   private static final int CHUNK_SIZE = 240;
+  private static final int BUFFER_BYTES = 64 << 10;
 
   private Responses() {}
 
@@ -31,18 +34,32 @@ final class Responses {
     context.contentType("application/json").result(Json.MAPPER.writeValueAsString(value) + "\n");
   }
 
+  /** Like {@link #sendJson}, in bounded memory, for a value whose text can be megabytes long. */
+  static void streamJson(Context context, Object value) throws IOException {
+    OutputStream output = openOutput(context.contentType("application/json"));
+    Json.MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET).writeValue(output, value);
+    output.write('\n');
+    output.flush();
+  }
+
+  private static OutputStream openOutput(Context context) {
+    ScanLimiter.finishScan(context);
+    // Javalin decides on compression by the size of the first write.
+    return new BufferedOutputStream(context.outputStream(), BUFFER_BYTES);
+  }
+
   static void sendLines(Context context, List<?> values) throws IOException {
     writeLines(context, values, Json.MAPPER::writeValueAsBytes);
   }
 
   private static <T> void writeLines(Context context, List<T> values, Function<T, byte[]> toJson)
       throws IOException {
-    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    OutputStream lines = openOutput(context.contentType(JSON_LINES));
     for (T value : values) {
-      lines.writeBytes(toJson.apply(value));
+      lines.write(toJson.apply(value));
       lines.write('\n');
     }
-    lines.writeTo(context.contentType(JSON_LINES).outputStream());
+    lines.flush();
   }
 
   /**

@@ -3,13 +3,19 @@ package io.waveline.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.javalin.Javalin;
+import io.javalin.http.NotFoundResponse;
+import io.waveline.common.Json;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -58,6 +64,69 @@ class RequestLimitsTest {
     } finally {
       released.countDown();
       client.shutdownNow();
+      server.stop();
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void scansRunOneAtATimeOnTwoCoresAndReleaseTheirPermitsAfterAFailure() {
+    AtomicInteger runningCount = new AtomicInteger();
+    AtomicInteger maxCount = new AtomicInteger();
+    Javalin server =
+        Javalin.create(
+                config -> {
+                  config.routes.before(new ScanLimiter(/* coreCount= */ 2));
+                  config.routes.after(ScanLimiter::finishScan);
+                  config.routes.get(
+                      "/api/v1/links",
+                      context -> {
+                        maxCount.accumulateAndGet(runningCount.incrementAndGet(), Math::max);
+                        Thread.sleep(20);
+                        runningCount.decrementAndGet();
+                        if (context.queryParam("fail") != null) {
+                          throw new NotFoundResponse();
+                        }
+                        Responses.sendLines(context, List.of("link"));
+                      });
+                })
+            .start("127.0.0.1", 0);
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      var responses =
+          IntStream.range(0, 16)
+              .mapToObj(index -> List.of("links", "links?fail", "links/x/y").get(index % 3))
+              .map(path -> sendRequest(client, server, "/api/v1/" + path))
+              .toList();
+
+      assertThat(responses).map(response -> response.join().statusCode()).containsOnly(200, 404);
+      assertThat(maxCount).hasValue(1);
+    } finally {
+      server.stop();
+    }
+  }
+
+  @Test
+  void streamsALongResponseWithoutACopyOfIt() throws Exception {
+    List<String> reasons = Collections.nCopies(10_000, "光".repeat(1_000));
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    CompletableFuture<Long> allocatedBytes = new CompletableFuture<>();
+    Javalin server =
+        Javalin.create(
+                config ->
+                    config.routes.get(
+                        "/",
+                        context -> {
+                          long initialBytes = threads.getCurrentThreadAllocatedBytes();
+                          Responses.streamJson(context, reasons);
+                          allocatedBytes.complete(
+                              threads.getCurrentThreadAllocatedBytes() - initialBytes);
+                        }))
+            .start("127.0.0.1", 0);
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      assertThat(sendRequest(client, server, "/").get().body())
+          .isEqualTo(Json.MAPPER.writeValueAsString(reasons) + "\n");
+      assertThat(allocatedBytes.get()).isBetween(1L, 15_000_000L);
+    } finally {
       server.stop();
     }
   }
