@@ -104,6 +104,7 @@ public final class SenderTracker {
   }
 
   private final long attempt;
+  private final DiscoveryTimer discovery;
   private final Map<String, Sender> senders = new TreeMap<>();
 
   /** The time up to which windows could freeze if they waited for the fastest sender only. */
@@ -118,11 +119,23 @@ public final class SenderTracker {
   private long lastRoutingWatermarkMs = NO_TIME;
   private long routingChangeAgeMs;
 
-  /** {@code registeredIds} are waited for although they have not been heard in this attempt. */
   SenderTracker(long attempt, Collection<String> registeredIds, List<SenderDelay> senderDelays) {
+    this(attempt, registeredIds, senderDelays, DiscoveryTimer.Trigger.NONE);
+  }
+
+  /** {@code registeredIds} are waited for although they have not been heard in this attempt. */
+  SenderTracker(
+      long attempt,
+      Collection<String> registeredIds,
+      List<SenderDelay> senderDelays,
+      DiscoveryTimer.Trigger discoveryTrigger) {
     this.attempt = attempt;
+    discovery = new DiscoveryTimer(discoveryTrigger, senderDelays);
     registeredIds.forEach(id -> senders.put(id, new Sender()));
     for (SenderDelay delay : senderDelays) {
+      if (delay.senderId().equals(DiscoveryTimer.DELAY_ID)) {
+        continue;
+      }
       Sender sender = senders.computeIfAbsent(delay.senderId(), _ -> new Sender());
       sender.expired = !registeredIds.contains(delay.senderId());
       sender.highestWatermarkMs = delay.highestWatermarkMs();
@@ -240,7 +253,7 @@ public final class SenderTracker {
             Math.min(lowestActiveMs, sender.drained ? Long.MAX_VALUE : sender.watermarkMs);
       }
     }
-    return Math.min(highestMs, lowestActiveMs);
+    return awaitsUnknownSenders() ? NO_TIME : Math.min(highestMs, lowestActiveMs);
   }
 
   /**
@@ -248,6 +261,9 @@ public final class SenderTracker {
    * skipped, or {@code NO_TIME}.
    */
   long findSkippableMs() {
+    if (awaitsUnknownSenders()) {
+      return NO_TIME;
+    }
     long highestLiveMs = NO_TIME;
     long lowestMs = Long.MAX_VALUE;
     for (Sender sender : senders.values()) {
@@ -257,6 +273,11 @@ public final class SenderTracker {
       }
     }
     return Math.min(highestLiveMs, lowestMs);
+  }
+
+  private boolean awaitsUnknownSenders() {
+    return discovery.isRunning(
+        senders.values().stream().anyMatch(sender -> sender.liveWatermarkMs != NO_TIME));
   }
 
   boolean hasSilentSender() {
@@ -285,6 +306,7 @@ public final class SenderTracker {
     // A drained sender that is not past the open window waits for nobody.
     if (senders.values().stream().anyMatch(sender -> sender.isLive() && !sender.isIdle)) {
       senders.values().forEach(sender -> sender.usedGraceMs += elapsedMs);
+      discovery.advanceTime(elapsedMs);
     }
   }
 
@@ -310,7 +332,7 @@ public final class SenderTracker {
       // The next attempt needs a whole extension to detect whether the routes have stopped.
       senders.values().forEach(sender -> sender.extensionMs = 0);
     }
-    if (frontierMs < endMs) {
+    if (frontierMs < endMs || awaitsUnknownSenders()) {
       return;
     }
     windowStallMs = (endMs == stalledEndMs ? windowStallMs : 0) + elapsedMs;
@@ -325,6 +347,9 @@ public final class SenderTracker {
 
   /** Stops waiting for the senders that hold back {@code endMs} and have run out of time. */
   void expireSenders(long endMs) {
+    if (awaitsUnknownSenders()) {
+      return;
+    }
     senders.forEach(
         (id, sender) -> {
           boolean silent = sender.usedGraceMs >= GRACE_PERIOD_MS;
@@ -376,7 +401,7 @@ public final class SenderTracker {
 
   /** Includes expired senders, or the next attempt would take them as new. */
   List<SenderDelay> listSenderDelays() {
-    List<SenderDelay> delays = new ArrayList<>();
+    List<SenderDelay> delays = new ArrayList<>(discovery.listDelays().toList());
     senders.forEach(
         (id, sender) -> {
           if (sender.isRegistered() ? sender.isDelayed() : !sender.left) {

@@ -81,7 +81,8 @@ public final class WindowScheduler {
         new SenderTracker(
             assignment.attempt(),
             state.getSenders(),
-            RouteFeedTimer.selectSenderDelays(assignment.senderDelays()));
+            RouteFeedTimer.selectSenderDelays(assignment.senderDelays()),
+            DiscoveryTimer.selectTrigger(state));
     this.drains = new DrainTimer(services);
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
     this.speeds = new SpeedComparison(services, root, assignment.attempt());

@@ -35,6 +35,18 @@ class SenderTrackerTest {
   }
 
   @Test
+  void waitForUnknownSendersEndsAlthoughEachAttemptIsShort() {
+    List<SenderDelay> delays = List.of();
+    for (long elapsedMs = 0; elapsedMs <= DiscoveryTimer.TIMEOUT_MS; elapsedMs += 1_000) {
+      tracker = new SenderTracker(ATTEMPT, List.of("1"), delays, DiscoveryTimer.Trigger.ANY_INPUT);
+      sendHeartbeat(1, 10_000, SenderState.ACTIVE);
+      assertThat(tracker.isDelivered(5_000)).isEqualTo(elapsedMs == DiscoveryTimer.TIMEOUT_MS);
+      tracker.advanceGracePeriods(1_000);
+      delays = tracker.listSenderDelays();
+    }
+  }
+
+  @Test
   void neverPassesHighestWatermark() {
     sendHeartbeat(1, 10_000, SenderState.DRAINED);
     sendHeartbeat(2, 5_000, SenderState.DRAINED);
