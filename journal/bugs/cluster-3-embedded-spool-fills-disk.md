@@ -10,9 +10,13 @@ all of it. After node 1 returned, nothing was published within 140 s.
 **Fix.** An embedded relay treats the disk as full when a write would leave less than half of `min_free_mib` free, or less than the spool's own size if
 that is smaller. A stopping relay may use half of that reserve for the chunks in its memory.
 
+That alone failed the original case: the segments of the backlog's frozen windows took the reserve, and they too can be deleted only after a commit.
+`SegmentLog` now refuses a write that would leave less than a quarter of `min_free_mib` free, at most 16 MiB. The earlier windows commit, their files go,
+and the write is repeated.
+
 **Rejected.** With all of `min_free_mib` as the reserve, a node whose raw records are limited by that setting has no room for any spool. Without the
 second bound, the same holds for any disk that has less free space than the reserve.
 
-**Cost.** One `statfs` for each write of an embedded relay. With the default, its spool has up to 512 MiB less room on a full disk.
+**Cost.** One `statfs` for each write of an embedded relay, and one more `stat` and `statfs` for each write of segments. With the default, its spool has up to 512 MiB less room on a full disk.
 
-**Test.** `SpoolTest.leavesTheReserveOrHalfOfTheSpaceFree`.
+**Test.** `SpoolTest.leavesTheReserveOrHalfOfTheSpaceFree` and `SegmentLogTest.uncommittedWindowsLeaveSpaceForTheirCommit`.

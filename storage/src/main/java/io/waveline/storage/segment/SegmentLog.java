@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentLog {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
   private static final long MAX_FILE_BYTES = 64 << 20;
+  private static final long MAX_RESERVED_BYTES = 16 << 20;
   private static final long MAX_QUEUED_BYTES =
       Math.min(192 << 20, Runtime.getRuntime().maxMemory() / 16);
 
@@ -484,6 +485,7 @@ final class SegmentLog {
           } else if (!disk.exists(target.file.getPath())) {
             throw new NoSuchFileException(target.file.getPath());
           }
+          requireFreeSpace(target.file, offset, contents);
           Written written =
               new Written(target.file.writeEntries(offset, contents), disk.getFreeBytes());
           length.advanceTo(written.entries().getLast().getEndOffset());
@@ -505,6 +507,27 @@ final class SegmentLog {
           refreshFreeBytes();
           finishWrite(appends, false);
         });
+  }
+
+  /**
+   * Blocks. Segments can be deleted only after a commit, which needs space for the control log and
+   * blobs, so they must not fill the disk.
+   */
+  private void requireFreeSpace(SegmentFile file, long offset, List<Content> contents)
+      throws IOException {
+    long reservedBytes = Math.min(retention.minFreeBytes() / 4, MAX_RESERVED_BYTES);
+    if (reservedBytes == 0) {
+      return;
+    }
+    long addedBytes =
+        contents.stream()
+            .mapToLong(content -> SegmentFile.HEADER_BYTES + content.getLength())
+            .sum();
+    long growthBytes = offset + addedBytes - disk.getSize(file.getPath());
+    if (growthBytes > 0 && disk.getFreeBytes() - growthBytes < reservedBytes) {
+      throw new IOException(
+          "the disk's last " + reservedBytes + " free bytes are reserved for the control log");
+    }
   }
 
   private List<Append> takeAppends(long availableBytes) {

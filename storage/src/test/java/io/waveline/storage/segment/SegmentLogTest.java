@@ -158,6 +158,23 @@ class SegmentLogTest {
   }
 
   @Test
+  void uncommittedWindowsLeaveSpaceForTheirCommit() throws IOException {
+    machine.getDisk().setCapacityBytes(30_000);
+    SegmentLog log = openLog(new Retention(86_400_000, 64_000, 20_000));
+    for (int window = 0; window < 40; window++) {
+      appendSegment(log, window);
+      log.deleteExpiredFiles();
+    }
+    assertThat(machine.getDisk().getFreeBytes()).isBetween(4_900L, 7_000L);
+
+    nextWindowMs = syncedIds.size() * Windows.LENGTH_MS;
+    log.deleteExpiredFiles();
+    appendSegment(log, 40);
+
+    assertThat(syncedIds.getLast().windowStartMs()).isEqualTo(40 * Windows.LENGTH_MS);
+  }
+
+  @Test
   void keepsUncommittedWindowsUntilTheirAttemptIsLongOver() throws IOException {
     SegmentLog log = openLog(RETENTION);
     for (int window = 0; window < 100; window++) {
