@@ -3,6 +3,7 @@ package io.waveline.relay;
 import io.waveline.common.IpAddress;
 import io.waveline.protocol.Frame;
 import io.waveline.protocol.Placement;
+import io.waveline.protocol.sender.FormerExporters;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

@@ -15,6 +15,7 @@ import io.waveline.protocol.SkippedSpan;
 import io.waveline.protocol.client.ClusterSeeds;
 import io.waveline.protocol.client.DatagramBlock;
 import io.waveline.protocol.sender.BlockingSender;
+import io.waveline.protocol.sender.FormerExporters;
 import io.waveline.protocol.sender.MessageBatch;
 import io.waveline.protocol.sender.OutcomeCounts;
 import io.waveline.protocol.sender.Sender;

@@ -141,7 +141,8 @@ final class ActiveSession {
             forwarder.saveTemplates(),
             forwarder.getSenderId(),
             topicId,
-            merger.getReleasedUs()),
+            merger.getReleasedUs(),
+            forwarder.getExporters()),
         forwarder.getPendingUntilMs());
   }
 

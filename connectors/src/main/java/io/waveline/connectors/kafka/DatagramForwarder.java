@@ -21,11 +21,8 @@ import io.waveline.runtime.EventLoop;
 import io.waveline.runtime.system.SystemRuntime;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +40,8 @@ final class DatagramForwarder implements AutoCloseable {
   private final SeedRefresher seedRefresher;
   private final OutcomeCounts counts;
   private ProblemSummary problems = new ProblemSummary();
-  private volatile @Nullable Map<IpAddress, Long> fromMsByExporter;
+  private volatile AcceptedExporters exporters;
+  private volatile boolean hasExporterList;
   private long latestCaptureMs;
   private long latestExportMs;
   private boolean isFlushed;
@@ -58,6 +56,7 @@ final class DatagramForwarder implements AutoCloseable {
     List<Endpoint> seeds = client.discoverSeeds().endpoints();
     this.settings = settings;
     this.counts = counts;
+    exporters = start.exporters();
     loop = runtime.getLoop();
     admission = new Admission(settings, new MessageFilter());
     if (start.templates().length > 0) {
@@ -69,12 +68,7 @@ final class DatagramForwarder implements AutoCloseable {
             runtime.getNetwork(),
             seeds,
             BlockingSender.getDefaultBufferBytes(),
-            new OutcomeCounter(counts) {
-              @Override
-              public void onExporters(Frame.Exporters exporters) {
-                fromMsByExporter = exporters.fromMsByExporter();
-              }
-            });
+            new ExporterListener());
     loop.execute(
         () -> {
           sender.getSender().subscribeToExporters();
@@ -88,7 +82,11 @@ final class DatagramForwarder implements AutoCloseable {
 
   /** Returns whether the cluster has listed its switches, which must precede the first datagram. */
   boolean isReady() {
-    return fromMsByExporter != null;
+    return hasExporterList;
+  }
+
+  AcceptedExporters getExporters() {
+    return exporters;
   }
 
   /** Blocks while the cluster has no capacity. */
@@ -98,7 +96,8 @@ final class DatagramForwarder implements AutoCloseable {
       loop.execute(() -> sender.getSender().setInputIdle(false));
     }
     SflowAgents.resolveExporter(
-        datagram, (high, low) -> getListedFromMs(new IpAddress(high, low)) != Long.MAX_VALUE);
+        datagram,
+        (high, low) -> exporters.getAcceptedFromMs(new IpAddress(high, low)) != Long.MAX_VALUE);
     latestCaptureMs = Math.max(latestCaptureMs, datagram.captureTimeUs / 1000);
     admission.accept(datagram);
     sender.advanceWatermark(admission.getWatermarkMs());
@@ -164,8 +163,29 @@ final class DatagramForwarder implements AutoCloseable {
     sender.close();
   }
 
-  private long getListedFromMs(IpAddress exporter) {
-    return Objects.requireNonNull(fromMsByExporter).getOrDefault(exporter, Long.MAX_VALUE);
+  private final class ExporterListener extends OutcomeCounter {
+    ExporterListener() {
+      super(counts);
+    }
+
+    @Override
+    public void onExporters(Frame.Exporters listed) {
+      AcceptedExporters previous = exporters;
+      exporters = previous.applyList(listed);
+      hasExporterList = true;
+    }
+
+    @Override
+    public void onHistory(long historyId) {
+      AcceptedExporters previous = exporters;
+      exporters = previous.applyHistory(historyId, System.currentTimeMillis());
+    }
+
+    @Override
+    public void onCommitted(long committedMs) {
+      AcceptedExporters previous = exporters;
+      exporters = previous.applyCommit(committedMs);
+    }
   }
 
   /**
@@ -174,7 +194,7 @@ final class DatagramForwarder implements AutoCloseable {
   private final class MessageFilter implements AdmissionSink {
     @Override
     public void onMessage(FlowMessage message) {
-      if (getListedFromMs(message.getExporter()) > message.getExportTimeMs()) {
+      if (exporters.getAcceptedFromMs(message.getExporter()) > message.getExportTimeMs()) {
         counts.add("unknown_exporter", 1, message.getRecordCount());
         return;
       }

@@ -59,7 +59,8 @@ final class GroupProgress {
         saved.templates(),
         saved.senderId(),
         topicId,
-        isContinued ? saved.releasedUs() : 0);
+        isContinued ? saved.releasedUs() : 0,
+        saved.exporters());
   }
 
   /**

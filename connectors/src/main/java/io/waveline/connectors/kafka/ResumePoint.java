@@ -14,10 +14,17 @@ import java.util.TreeMap;
  * @param senderId the sender for which the cluster need not wait once a successor has resumed, or 0
  * @param topicId the id of the topic that the offsets refer to, or empty if unknown
  * @param releasedUs the latest capture time that was forwarded, or 0 if unknown
+ * @param exporters lets a successor accept the switches that a restored cluster lacks
  */
 record ResumePoint(
-    Map<Integer, Long> offsets, byte[] templates, long senderId, String topicId, long releasedUs) {
-  static final ResumePoint NONE = new ResumePoint(Map.of(), new byte[0], 0, "", 0);
+    Map<Integer, Long> offsets,
+    byte[] templates,
+    long senderId,
+    String topicId,
+    long releasedUs,
+    AcceptedExporters exporters) {
+  static final ResumePoint NONE =
+      new ResumePoint(Map.of(), new byte[0], 0, "", 0, AcceptedExporters.NONE);
 
   /** Earlier releases wrote and read only the fields up to the sender id. */
   private static final int VERSION = 1;
@@ -34,6 +41,7 @@ record ResumePoint(
             .writeLong(senderId)
             .writeString(topicId)
             .writeLong(releasedUs)
+            .writeRaw(exporters.encode())
             .toByteArray());
   }
 
@@ -48,7 +56,13 @@ record ResumePoint(
     byte[] templates = reader.readBytes();
     long senderId = reader.readLong();
     return reader.getRemaining() == 0
-        ? new ResumePoint(offsets, templates, senderId, "", 0)
-        : new ResumePoint(offsets, templates, senderId, reader.readString(), reader.readLong());
+        ? new ResumePoint(offsets, templates, senderId, "", 0, AcceptedExporters.NONE)
+        : new ResumePoint(
+            offsets,
+            templates,
+            senderId,
+            reader.readString(),
+            reader.readLong(),
+            AcceptedExporters.readFrom(reader));
   }
 }
