@@ -41,7 +41,7 @@ abstract class FeedCommand implements Callable<Integer> {
 
   private final Feed feed;
 
-  /** Identifies the feed that {@link #offset} belongs to; a restore keeps it. */
+  /** Identifies the feed that {@link #offset} belongs to. */
   private @Nullable JsonNode firstEvent;
 
   @Spec private CommandSpec spec;
@@ -124,8 +124,17 @@ abstract class FeedCommand implements Callable<Integer> {
 
   private void restartIfFeedChanged(ClusterClient client) throws IOException {
     for (JsonNode event : client.getJsonLines(feed.getPath() + "?limit=1", JsonNode.class)) {
-      if (firstEvent != null && !isSameEvent(firstEvent, event)) {
-        spec.commandLine().getErr().println("the cluster was founded anew; printing its feed");
+      // If a restore has lost every event, the new ones follow its restore event at higher offsets.
+      if (firstEvent != null
+          && !isSameEvent(firstEvent, event)
+          && event.path("offset").asLong() <= firstEvent.path("offset").asLong()) {
+        printEvents(
+            loadEvents(client, "?limit=1&after=" + offset + "&").stream()
+                .filter(FeedCommand::isRestoreEvent)
+                .toList());
+        spec.commandLine()
+            .getErr()
+            .println("the cluster was founded anew or has another history; printing its feed");
         offset = 0;
       }
       firstEvent = event;
@@ -158,14 +167,16 @@ abstract class FeedCommand implements Callable<Integer> {
   /** Returns whether any event passed the link filter. */
   private boolean printEvents(List<JsonNode> events) {
     List<JsonNode> selected =
-        events.stream()
-            .filter(event -> event.has("first_lost_offset") || matchesLink(event))
-            .toList();
+        events.stream().filter(event -> isRestoreEvent(event) || matchesLink(event)).toList();
     if (!selected.isEmpty()) {
       AlarmTable.printEvents(spec.commandLine().getOut(), output, selected);
       output.omitHeader();
     }
     return !selected.isEmpty();
+  }
+
+  private static boolean isRestoreEvent(JsonNode event) {
+    return event.has("first_lost_offset");
   }
 
   private boolean matchesLink(JsonNode event) {

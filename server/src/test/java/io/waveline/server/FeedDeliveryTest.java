@@ -4,15 +4,14 @@ import static io.waveline.server.TestCluster.ODD_LINK;
 import static io.waveline.server.TestCluster.raise;
 import static io.waveline.server.TestCluster.recover;
 import static io.waveline.server.TestCluster.waitUntil;
+import static io.waveline.server.TestRestores.restoreBackup;
+import static io.waveline.server.TestRestores.writeBackup;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import io.waveline.cluster.state.Backup;
 import io.waveline.common.Json;
-import io.waveline.protocol.client.ClusterClient;
-import io.waveline.server.config.NodeSettings;
-import io.waveline.server.node.NodeServer;
+import io.waveline.common.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 @Tag("integration")
-class FeedDeliveryTest {
+public class FeedDeliveryTest {
   @TempDir Path directory;
 
   @Test
@@ -352,13 +351,13 @@ class FeedDeliveryTest {
             .formatted(webhook.getAddress().getPort());
     try (TestCluster cluster = new TestCluster(directory, 1, receivers).start(0)) {
       cluster.publishWindow(0, raise("core1"));
-      Path backup = writeBackup(cluster);
+      Path backup = writeBackup(cluster, directory);
       cluster.publishWindow(1, raise("edge0"));
       waitUntil(() -> bodies.toString().contains("edge0"));
       cluster.stopNode(0);
       bodies.clear();
 
-      restoreBackup(cluster, backup);
+      restoreBackup(cluster, directory, backup);
       cluster.publishWindow(1, raise("edge1"));
 
       waitUntil(() -> bodies.toString().contains("edge1"));
@@ -390,6 +389,55 @@ class FeedDeliveryTest {
   }
 
   @Test
+  void webhookGetsAnOpenAlarmAgainThatAnEarlierRestoreSuperseded() throws Exception {
+    List<JsonNode> bodies = new CopyOnWriteArrayList<>();
+    HttpServer webhook = startRecordingServer(bodies);
+    String receivers =
+        "receivers: [{name: hook, type: webhook, monitoring: false, advisories: false, url: 'http://127.0.0.1:%d/'}]"
+            .formatted(webhook.getAddress().getPort());
+    try (TestCluster cluster = new TestCluster(directory, 1, receivers).start(0)) {
+      cluster.publishWindow(0);
+      Path older = writeBackup(cluster, directory);
+      cluster.publishWindow(1, raise("core1"));
+      waitUntil(
+          () ->
+              cluster.getNode(0).query(analyzer -> analyzer.getState().getDeliveryCursor("hook"))
+                  == 1);
+      for (Path backup : List.of(older, writeBackup(cluster, directory))) {
+        cluster.stopNode(0);
+        bodies.clear();
+        restoreBackup(cluster, directory, backup);
+        waitUntil(() -> bodies.stream().anyMatch(body -> body.has("restore")));
+      }
+
+      assertThat(bodies.getFirst().at("/events/0/link").asString()).isEqualTo("core1");
+      assertThat(bodies.getLast().at("/restore/first_lost_offset").asLong()).isEqualTo(2);
+    } finally {
+      webhook.stop(0);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "tools-2", message = "the reader's next page")
+  void readerWithACursorLearnsOfAnOpenAlarmThatAnEarlierRestoreSuperseded() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, "").start(0)) {
+      cluster.publishWindow(0);
+      Path older = writeBackup(cluster, directory);
+      cluster.publishWindow(1, raise("core1"));
+      long cursor = 1;
+      String page = "";
+      for (Path backup : List.of(older, writeBackup(cluster, directory))) {
+        cluster.stopNode(0);
+        restoreBackup(cluster, directory, backup);
+        page = cluster.get("/api/v1/alarms?after=" + cursor).body();
+        cursor = Json.MAPPER.readTree(page.lines().toList().getLast()).path("offset").asLong();
+      }
+
+      assertThat(page).as("the reader's next page").contains("core1");
+    }
+  }
+
+  @Test
   void restoreResolvesTheLostAlarmsInAlertmanager() throws Exception {
     List<JsonNode> notifications = new CopyOnWriteArrayList<>();
     HttpServer pager = startRecordingServer(notifications);
@@ -404,12 +452,12 @@ class FeedDeliveryTest {
                 .formatted(pager.getAddress().getPort()));
     try (TestCluster cluster = createCluster(address).start(0)) {
       cluster.publishWindow(0, raise("core1"));
-      Path backup = writeBackup(cluster);
+      Path backup = writeBackup(cluster, directory);
       cluster.publishWindow(1, raise("edge0"));
       waitUntil(() -> notifications.size() == 2);
       cluster.stopNode(0);
 
-      restoreBackup(cluster, backup);
+      restoreBackup(cluster, directory, backup);
 
       waitUntil(() -> notifications.size() == 3);
       JsonNode alert = notifications.getLast().at("/alerts/0");
@@ -424,7 +472,7 @@ class FeedDeliveryTest {
     }
   }
 
-  static HttpServer startRecordingServer(List<JsonNode> bodies) throws IOException {
+  public static HttpServer startRecordingServer(List<JsonNode> bodies) throws IOException {
     HttpServer server =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -437,24 +485,6 @@ class FeedDeliveryTest {
             });
     server.start();
     return server;
-  }
-
-  private Path writeBackup(TestCluster cluster) throws IOException {
-    Path file = directory.resolve("backup.zip");
-    try (ClusterClient client =
-        ClusterClient.open("http://127.0.0.1:" + cluster.getHttpPort(0), null)) {
-      Backup.writeArchive(
-          client.get("/api/v1/backup/state"),
-          hash -> client.get("/api/v1/backup/blobs/" + hash),
-          Files.newOutputStream(file));
-    }
-    return file;
-  }
-
-  private void restoreBackup(TestCluster cluster, Path backup) throws Exception {
-    Files.move(directory.resolve("data-0"), directory.resolve("former"));
-    NodeServer.restoreBackup(NodeSettings.load(directory.resolve("node.yaml"), 0), backup);
-    cluster.start(0);
   }
 
   private static List<String> listFiringEvents(TestCluster cluster, String address)

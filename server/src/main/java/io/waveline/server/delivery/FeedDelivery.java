@@ -13,11 +13,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,6 +148,15 @@ public final class FeedDelivery implements Closeable {
     }
     // In Alertmanager, the resolver ends the alerts of lost events.
     if (!receiver.isAlertmanager()) {
+      // The restore of an older backup may have superseded them, which this history cannot know.
+      for (List<FeedEvent> restoredEvents :
+          progress.openEvents().stream()
+              .filter(event -> Objects.requireNonNull(event.offset()) < endOffset)
+              .sorted(Comparator.comparing(event -> Objects.requireNonNull(event.offset())))
+              .gather(Gatherers.windowFixed(MAX_EVENTS_PER_REQUEST))
+              .toList()) {
+        sendEvents(client, restoredEvents);
+      }
       receiver.post(client, new WebhookBody(clusterId, List.of(), List.of(), restores.getFirst()));
     }
     return endOffset;

@@ -6,6 +6,8 @@ import io.waveline.server.NodeAccess;
 import io.waveline.server.monitoring.ClusterMonitoring;
 import io.waveline.server.monitoring.Monitoring;
 import io.waveline.server.monitoring.StatusFilter;
+import io.waveline.server.views.Feed;
+import io.waveline.server.views.RestoreEvent;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -31,6 +33,7 @@ public final class MonitoringDelivery implements Closeable {
   private final String clusterId;
   private final String cursorKey;
   private final String targetCursorKey;
+  private final String restoreCursorKey;
   private final StaleAlertResolver resolver;
   private final RestartDetector restartDetector;
   private final StatusFilter filter = new StatusFilter();
@@ -46,6 +49,7 @@ public final class MonitoringDelivery implements Closeable {
     this.clusterId = clusterId;
     cursorKey = receiver.getName() + "/monitoring";
     targetCursorKey = cursorKey + "/target";
+    restoreCursorKey = cursorKey + "/restore";
     restartDetector = new RestartDetector(node, receiver, cursorKey);
     resolver =
         new StaleAlertResolver(
@@ -91,15 +95,32 @@ public final class MonitoringDelivery implements Closeable {
     if (!isSelected || monitoring.status() != status) {
       return false;
     }
-    if (confirmed < target) {
-      boolean hasSkippedChange = getChangeCount(target) - getChangeCount(confirmed) > 1;
+    long restoreOffset = node.query(analyzer -> findUnreportedRestore(analyzer.getState()));
+    if (confirmed < target || restoreOffset > 0) {
+      boolean hasSkippedChange =
+          restoreOffset > 0 || getChangeCount(target) - getChangeCount(confirmed) > 1;
       sendStatus(
           client, monitoring, hasSkippedChange ? STATUSES : List.of(getStatus(confirmed), status));
       node.commit(new Command.SetDeliveryCursor(cursorKey, target));
+      if (restoreOffset > 0) {
+        node.commit(new Command.SetDeliveryCursor(restoreCursorKey, restoreOffset));
+      }
     } else if (receiver.isAlertmanager() && System.nanoTime() - nextRefreshNs >= 0) {
       sendStatus(client, monitoring, List.of(status));
     }
     return false;
+  }
+
+  /**
+   * Returns the offset of the latest restore if no status was sent since, and otherwise 0. The
+   * backup's cursors do not tell which status the receiver saw last.
+   */
+  private long findUnreportedRestore(ClusterState state) {
+    return Feed.ALARMS.listRestores(state).stream()
+        .mapToLong(RestoreEvent::offset)
+        .filter(offset -> offset > state.getDeliveryCursor(restoreCursorKey))
+        .max()
+        .orElse(0);
   }
 
   /** Alertmanager gets the alerts of {@code alertStatuses} only. */

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.sun.net.httpserver.HttpServer;
 import io.waveline.common.Json;
 import io.waveline.common.Yaml;
+import io.waveline.server.FeedDeliveryTest;
 import io.waveline.server.TestCluster;
+import io.waveline.server.TestRestores;
 import io.waveline.server.config.NodeSettings;
 import io.waveline.server.monitoring.ClusterMonitoring;
 import io.waveline.server.monitoring.GapCause;
@@ -83,6 +85,34 @@ class MonitoringDeliveryTest {
       cluster.publishWindow(3, createDetails("unrouted_links"));
       takeSamples(cluster, 14);
       assertThat(statuses).containsExactly("degraded[local_coverage]", "ok[unrouted_links]");
+    } finally {
+      webhook.stop(0);
+    }
+  }
+
+  @Test
+  void webhookGetsThePresentStatusOnceAfterARestore() throws Exception {
+    List<JsonNode> bodies = new CopyOnWriteArrayList<>();
+    HttpServer webhook = FeedDeliveryTest.startRecordingServer(bodies);
+    String receivers =
+        "receivers: [{name: hook, type: webhook, monitoring: false, url: 'http://127.0.0.1:%d/'}]"
+            .formatted(webhook.getAddress().getPort());
+    try (TestCluster cluster = new TestCluster(directory, 1, receivers).start(0)) {
+      cluster.publishWindow(0, createDetails("unrouted_links"));
+      takeSamples(cluster, 7);
+      Path backup = TestRestores.writeBackup(cluster, directory);
+      cluster.publishWindow(1, createDetails("unknown_hosts"));
+      takeSamples(cluster, 7);
+      cluster.stopNode(0);
+
+      TestRestores.restoreBackup(cluster, directory, backup);
+      cluster.publishWindow(1, createDetails("unrouted_links"));
+      takeSamples(cluster, 14);
+
+      assertThat(bodies)
+          .filteredOn(body -> body.has("monitoring"))
+          .extracting(body -> body.at("/monitoring/status").asString())
+          .containsExactly("degraded", "ok");
     } finally {
       webhook.stop(0);
     }
