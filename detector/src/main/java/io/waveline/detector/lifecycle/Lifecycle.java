@@ -164,7 +164,8 @@ public final class Lifecycle {
       location = positions.addConfusedLinks(location, candidate.getLink());
     }
     location = maintenance.narrowLocation(location);
-    if (maintenance.markTiedLinks(location, observation)) {
+    if (maintenance.markTiedLinks(location, observation)
+        || (conclusion.measurement().isEmpty() && maintenance.isTied(candidate.getLink()))) {
       return Optional.empty();
     }
     if (kind == Kind.LINK_FAULT

@@ -97,7 +97,7 @@ final class AlternativeFits {
       if (!evidence.candidate.hasAlarm() && comparisonCount < MAX_COMPARISON_COUNT) {
         compareAlternatives(evidence);
         comparisonCount += evidence.comparisons.size();
-        if (evidence.isSelected() && !evidence.isMaintained) {
+        if (evidence.isSelected() && !evidence.isPresumedCause) {
           replaceByBetterAlternative(evidence);
         }
       }

@@ -45,6 +45,10 @@ public final class CableComparison {
   private static final List<CableStatistic> OUTLIER_STATISTICS = List.of(OUTLIERS, DEEP_OUTLIERS);
 
   private CableCounts sums = CableCounts.NONE;
+
+  /** The part of {@link #sums} that was measured alike. Only that part is compared. */
+  private CableCounts likeSums = sums;
+
   private int ownMember;
 
   /** By direction and statistic: the counts that the cables would have without an impairment. */
@@ -77,7 +81,7 @@ public final class CableComparison {
     ownMember = sums.findMember(link);
     double weight =
         computeDistinctShare(evidence) / observation.model().getDispersion(link, Severity.MEDIUM);
-    sums.addCounts(window, weight);
+    addSums(window, weight);
     for (int direction = 0; direction < 2; direction++) {
       double testedCount = weight * window.sumCounts(direction, TESTED);
       if (window.hasOuterRecords[direction]) {
@@ -166,11 +170,12 @@ public final class CableComparison {
 
   void clearSums() {
     sums = CableCounts.NONE;
+    likeSums = sums;
     listArrays().forEach(counts -> Arrays.fill(counts, 0));
   }
 
   void halveSums() {
-    sums.addCounts(sums, -0.5);
+    addSums(sums, -0.5);
     for (float[] counts : listArrays()) {
       for (int index = 0; index < counts.length; index++) {
         counts[index] /= 2;
@@ -190,12 +195,17 @@ public final class CableComparison {
   /** Replaces empty sums by those of {@code source}, if it has the same links. */
   private void copySums(CableComparison source) {
     if (sums.links.length > 0 && Arrays.equals(sums.links, source.sums.links)) {
-      sums.addCounts(source.sums, 1);
+      addSums(source.sums, 1);
       for (int index = 0; index < listArrays().size(); index++) {
         float[] counts = source.listArrays().get(index);
         System.arraycopy(counts, 0, listArrays().get(index), 0, counts.length);
       }
     }
+  }
+
+  private void addSums(CableCounts counts, double factor) {
+    sums.addCounts(counts, factor);
+    likeSums = sums.selectLikeRecords();
   }
 
   private List<float[]> listArrays() {
@@ -236,7 +246,7 @@ public final class CableComparison {
     double missingCount =
         missingCounts[2 * member + direction]
             - CONFIDENCE_DEVIATIONS * Math.sqrt(sums.sumCounts(direction, TESTED) + 1);
-    return sums.getCount(member, direction, statistic)
+    return likeSums.getCount(member, direction, statistic)
         + ((missingCount > 0 && hasStalls(1 - direction)) ? missingCount : 0);
   }
 
@@ -416,8 +426,9 @@ public final class CableComparison {
     }
   }
 
-  void readFrom(BinaryReader reader) {
-    sums = CableCounts.readFrom(reader);
+  void readFrom(BinaryReader reader, int version) {
+    sums = CableCounts.readFrom(reader, version);
+    likeSums = sums.selectLikeRecords();
     if (sums.links.length > 0) {
       ownMember = reader.readVarInt();
       missingCounts = new float[2 * sums.links.length];

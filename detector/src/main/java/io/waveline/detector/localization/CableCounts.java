@@ -7,9 +7,12 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.CableStatistic;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.MeteringMode;
 import io.waveline.detector.rounds.ReportKeys;
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -18,6 +21,8 @@ import java.util.stream.IntStream;
  */
 final class CableCounts {
   static final CableCounts NONE = new CableCounts(new int[0]);
+
+  private static final int FIRST_VERSION_WITH_MODES = 8;
 
   /** An idle member has less than this share of the others' mean. */
   private static final double MAX_IDLE_SHARE = 0.05;
@@ -35,27 +40,80 @@ final class CableCounts {
 
   private final float[] counts;
 
+  /** The parts of {@link #counts} by {@link MeteringMode}. Their own maps are empty. */
+  private final SortedMap<Integer, CableCounts> partsByMode = new TreeMap<>();
+
   CableCounts(int[] links) {
     this.links = links;
     counts = new float[2 * links.length * CableStatistic.COUNT];
   }
 
-  /** Takes each direction from the observer that has more of its records. */
-  CableCounts(int[] links, CounterMap reports) {
+  /** Takes each direction from the observer that has more comparable records, or else more. */
+  CableCounts(int[] links, int[] modes, CounterMap reports) {
     this(links);
+    CableCounts sent = readObserver(links, 0, modes, reports);
+    CableCounts received = readObserver(links, 1, modes, reports);
+    CableCounts likeSent = sent.selectLikeRecords();
+    CableCounts likeReceived = received.selectLikeRecords();
     for (int direction = 0; direction < 2; direction++) {
-      int observer =
-          countRecords(reports, direction, 1) > countRecords(reports, direction, 0) ? 1 : 0;
-      isReportedBySender[direction] = observer == 0;
-      for (int member = 0; member < links.length; member++) {
+      double lead =
+          likeSent.sumCounts(direction, TESTED) - likeReceived.sumCounts(direction, TESTED);
+      isReportedBySender[direction] =
+          lead == 0
+              ? sent.sumCounts(direction, TESTED) >= received.sumCounts(direction, TESTED)
+              : lead > 0;
+      addDirection(isReportedBySender[direction] ? sent : received, direction, 1);
+    }
+  }
+
+  private static CableCounts readObserver(
+      int[] links, int observer, int[] modes, CounterMap reports) {
+    CableCounts cables = new CableCounts(links);
+    for (int mode : modes) {
+      for (int index = 0; index < 2 * links.length; index++) {
+        int directedLink = 2 * links[index / 2] + index % 2;
         for (CableStatistic statistic : CableStatistic.values()) {
-          counts[getIndex(member, direction, statistic)] =
-              (float)
-                  reports.get(
-                      ReportKeys.getCableKey(2 * links[member] + direction, observer, statistic));
+          cables.addCount(
+              mode,
+              getIndex(index / 2, index % 2, statistic),
+              (double)
+                  reports.get(ReportKeys.getCableKey(directedLink, observer, mode, statistic)));
         }
       }
     }
+    return cables;
+  }
+
+  /**
+   * Returns the counts with the same mix of modes for all members that have records. A member's
+   * records count only as far as the others have records that were measured alike.
+   */
+  CableCounts selectLikeRecords() {
+    if (partsByMode.size() <= 1) {
+      return this;
+    }
+    CableCounts like = new CableCounts(links);
+    for (CableCounts part : partsByMode.values()) {
+      for (int direction = 0; direction < 2; direction++) {
+        double[] shares = computeShares(part, direction);
+        double commonShare = Arrays.stream(shares).min().orElseThrow();
+        for (int member = 0; member < links.length && commonShare > 0; member++) {
+          for (CableStatistic statistic : CableStatistic.values()) {
+            int index = getIndex(member, direction, statistic);
+            like.counts[index] += (float) (part.counts[index] * commonShare / shares[member]);
+          }
+        }
+      }
+    }
+    return like;
+  }
+
+  /** Returns the share of each member's records that {@code part} has; 1 without records. */
+  private double[] computeShares(CableCounts part, int direction) {
+    return IntStream.range(0, links.length)
+        .map(member -> getIndex(member, direction, TESTED))
+        .mapToDouble(index -> counts[index] > 0 ? part.counts[index] / counts[index] : 1)
+        .toArray();
   }
 
   /** Replaces {@code direction} by the statistics of outer records, if those are more. */
@@ -67,8 +125,10 @@ final class CableCounts {
     hasOuterRecords[direction] = true;
     for (int member = 0; member < links.length; member++) {
       for (CableStatistic statistic : CableStatistic.values()) {
-        counts[getIndex(member, direction, statistic)] =
-            (float) countsByMember[member][statistic.index];
+        int index = getIndex(member, direction, statistic);
+        counts[index] = 0;
+        partsByMode.values().forEach(part -> part.counts[index] = 0);
+        addCount(MeteringMode.UNKNOWN, index, countsByMember[member][statistic.index]);
       }
     }
   }
@@ -127,27 +187,54 @@ final class CableCounts {
 
   /** Adds {@code factor} times the counts of {@code other}, which has the same links. */
   void addCounts(CableCounts other, double factor) {
-    for (int index = 0; index < counts.length; index++) {
-      counts[index] += (float) (factor * other.counts[index]);
+    addDirection(other, 0, factor);
+    addDirection(other, 1, factor);
+  }
+
+  private void addDirection(CableCounts other, int direction, double factor) {
+    other.partsByMode.forEach(
+        (mode, part) -> {
+          for (int member = 0; member < links.length; member++) {
+            for (CableStatistic statistic : CableStatistic.values()) {
+              int index = getIndex(member, direction, statistic);
+              addCount(mode, index, factor * part.counts[index]);
+            }
+          }
+        });
+  }
+
+  private void addCount(int mode, int index, double count) {
+    if (count != 0) {
+      counts[index] += (float) count;
+      partsByMode.computeIfAbsent(mode, _ -> new CableCounts(links)).counts[index] += (float) count;
     }
   }
 
   void writeTo(BinaryWriter writer) {
     Codecs.writeInts(writer, links);
     Codecs.writeFloats(writer, counts);
+    writer.writeList(
+        partsByMode.entrySet(),
+        (entry, _) ->
+            Codecs.writeFloats(writer.writeVarLong(entry.getKey()), entry.getValue().counts));
   }
 
-  static CableCounts readFrom(BinaryReader reader) {
+  /** {@code version} is that of the watchlist's section. */
+  static CableCounts readFrom(BinaryReader reader, int version) {
     CableCounts cables = new CableCounts(Codecs.readInts(reader));
     Codecs.readFloats(reader, cables.counts);
+    if (version < FIRST_VERSION_WITH_MODES) {
+      CableCounts part = new CableCounts(cables.links);
+      System.arraycopy(cables.counts, 0, part.counts, 0, part.counts.length);
+      cables.partsByMode.put(MeteringMode.UNKNOWN, part);
+      return cables;
+    }
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      CableCounts part = new CableCounts(cables.links);
+      cables.partsByMode.put(reader.readVarInt(), part);
+      Codecs.readFloats(reader, part.counts);
+    }
     return cables;
-  }
-
-  private long countRecords(CounterMap reports, int direction, int observer) {
-    return Arrays.stream(links)
-        .mapToLong(
-            link -> reports.get(ReportKeys.getCableKey(2 * link + direction, observer, TESTED)))
-        .sum();
   }
 
   private static int getIndex(int member, int direction, CableStatistic statistic) {

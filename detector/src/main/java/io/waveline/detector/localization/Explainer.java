@@ -31,8 +31,8 @@ public final class Explainer {
   /** Open alarms are fitted first, so that a link with the same flows cannot take them over. */
   private static final double ALARM_STRENGTH = 1e7;
 
-  /** Links in maintenance follow, so that other links get only what the work cannot explain. */
-  private static final double MAINTENANCE_STRENGTH = ALARM_STRENGTH / 2;
+  /** Presumed causes follow, so that other links get only what the maintenance cannot explain. */
+  private static final double PRESUMED_STRENGTH = ALARM_STRENGTH / 2;
 
   private static final Comparator<WindowEvidence> STRONGEST_FIRST =
       Comparator.comparingDouble((WindowEvidence evidence) -> -getStrength(evidence))
@@ -62,6 +62,8 @@ public final class Explainer {
       WindowEvidence evidence = new WindowEvidence(candidate, tunnels, observation);
       evidence.isOutOfService = maintenance.isOutOfService(candidate.getLink());
       evidence.isMaintained = observation.isExcluded(evidence.link) && !evidence.isOutOfService;
+      evidence.isPresumedCause =
+          evidence.isMaintained && MaintenanceTies.hasLostTraffic(evidence.link, observation);
       for (int band = 0; band < BAND_COUNT; band++) {
         int hashLimit =
             Math.min(
@@ -165,19 +167,39 @@ public final class Explainer {
 
   private static void refitCauses(List<WindowEvidence> causes) {
     if (causes.size() > 1) {
-      for (WindowEvidence cause : causes) {
-        if (cause.isMaintained && !cause.candidate.hasAlarm()) {
-          // Its flows with a known path are excluded, so a refit would favor any other link.
-          continue;
-        }
-        cause.removeRates();
-        cause.conditionalEvidence = cause.fitRates();
-        if (getStrength(cause) >= CAUSE_COST) {
-          cause.addRates();
-        } else {
-          cause.deselectCause();
-        }
-      }
+      refitPresumedCauses(causes);
+      causes.stream().filter(cause -> !cause.isPresumedCause).forEachOrdered(Explainer::refitCause);
+    }
+  }
+
+  /**
+   * A presumed cause has only flows that may cross it, so a link that they certainly cross fits
+   * them better. It therefore yields only to causes that have mostly flows of their own.
+   */
+  private static void refitPresumedCauses(List<WindowEvidence> causes) {
+    if (causes.stream().noneMatch(cause -> cause.isPresumedCause)) {
+      return;
+    }
+    List<WindowEvidence> explainedCauses =
+        causes.stream()
+            .filter(
+                cause ->
+                    !cause.isPresumedCause
+                        && !cause.candidate.hasAlarm()
+                        && cause.hasMostlyExplainedFlows())
+            .toList();
+    explainedCauses.forEach(WindowEvidence::removeRates);
+    causes.stream().filter(cause -> cause.isPresumedCause).forEachOrdered(Explainer::refitCause);
+    explainedCauses.forEach(WindowEvidence::restoreRates);
+  }
+
+  private static void refitCause(WindowEvidence cause) {
+    cause.removeRates();
+    cause.conditionalEvidence = cause.fitRates();
+    if (getStrength(cause) >= CAUSE_COST) {
+      cause.addRates();
+    } else {
+      cause.deselectCause();
     }
   }
 
@@ -192,7 +214,7 @@ public final class Explainer {
     if (evidence.candidate.hasAlarm()) {
       return strength + ALARM_STRENGTH;
     }
-    return strength + (evidence.isMaintained && strength >= CAUSE_COST ? MAINTENANCE_STRENGTH : 0);
+    return strength + (evidence.isPresumedCause && strength >= CAUSE_COST ? PRESUMED_STRENGTH : 0);
   }
 
   /**

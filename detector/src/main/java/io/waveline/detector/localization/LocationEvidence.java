@@ -258,7 +258,7 @@ public final class LocationEvidence {
         .readList(_ -> new Comparison(reader.readVarInt(), reader.readFloat(), reader.readFloat()))
         .forEach(sum -> sums.put(sum.link, sum));
     if (version > 5) {
-      cables.readFrom(reader);
+      cables.readFrom(reader, version);
     }
   }
 }

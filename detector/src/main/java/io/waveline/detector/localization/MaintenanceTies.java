@@ -26,6 +26,9 @@ public final class MaintenanceTies {
   /** Retransmissions and sampled losses outlast their cause by up to this time. */
   private static final long MIN_SETTLING_MS = 30_000;
 
+  /** A link with less of its usual traffic has lost it. */
+  private static final double MAX_REMAINING_SHARE = 0.1;
+
   /** Replaces a time in {@link #settledMsByLink} that has passed. */
   private static final long SETTLED = 0;
 
@@ -72,6 +75,34 @@ public final class MaintenanceTies {
         (link, settledMs) -> settledLinks.set(link, settledMs != SETTLED && settledMs <= startMs));
     settledLinks.stream().forEach(link -> settledMsByLink.put(link, SETTLED));
     return settledLinks;
+  }
+
+  /**
+   * Returns whether a direction of {@code link} has lost its load, or the hosts of its lower switch
+   * send hardly anything to that switch. The latter shows at once, without the slices of long
+   * flows.
+   */
+  static boolean hasLostTraffic(int link, Observation observation) {
+    Topology topology = observation.getTopology();
+    double hostBalance =
+        topology
+            .listLinks(topology.getSourceDevice(2 * link))
+            .filter(topology::isHostLink)
+            .mapToDouble(
+                hostLink ->
+                    observation.counts().getExposure(hostLink, 0, Severity.STALLED)
+                        - MAX_REMAINING_SHARE
+                            * observation
+                                .baselines()
+                                .getMeanExposure(2 * hostLink, Severity.STALLED))
+            .reduce(0, Double::sum);
+    return hostBalance < 0
+        || IntStream.of(2 * link, 2 * link + 1)
+            .anyMatch(
+                directedLink ->
+                    observation.getUtilization(directedLink)
+                        < MAX_REMAINING_SHARE
+                            * observation.capacities().getUsualUtilization(directedLink));
   }
 
   private static IntStream listRivals(CandidateView candidate, Topology topology) {
@@ -164,6 +195,7 @@ public final class MaintenanceTies {
             .collect(Collectors.toSet());
     for (WindowEvidence evidence : flows.isEmpty() ? List.<WindowEvidence>of() : evidences) {
       if (evidence.isExplainedByOthers()
+          && evidence.hasMostlyExplainedFlows()
           && !evidence.isMaintained
           && !evidence.candidate.hasAlarm()
           && 2 * evidence.members.stream().filter(member -> flows.contains(member.flow)).count()

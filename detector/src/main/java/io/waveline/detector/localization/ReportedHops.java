@@ -3,6 +3,7 @@ package io.waveline.detector.localization;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.LinkRows;
+import io.waveline.detector.rounds.MeteringMode;
 import io.waveline.detector.rounds.OutlierFlow;
 import io.waveline.detector.rounds.ReportKeys;
 import io.waveline.detector.scoring.Severity;
@@ -10,11 +11,16 @@ import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The true hops of flows behind opaque hashes, from the interfaces in their other records. */
 public final class ReportedHops {
   private final CounterMap linkReports;
   private final long[] reportKeys;
+
+  /** The {@link MeteringMode}s that the counts of any cable have. */
+  private final int[] modes;
+
   private final Topology topology;
   private final ParallelLinks parallelLinks;
   private final Set<Integer> contradictedSwitches;
@@ -28,6 +34,10 @@ public final class ReportedHops {
     this.topology = topology;
     parallelLinks = ParallelLinks.of(topology);
     this.linkReports = linkReports;
+    modes =
+        IntStream.range(0, 1 << MeteringMode.BITS)
+            .filter(mode -> linkReports.get(ReportKeys.getModeKey(mode)) > 0)
+            .toArray();
     reportKeys =
         Arrays.stream(linkReports.getSortedKeys())
             .filter(key -> ReportKeys.isOutlierKey(key) && isTrusted(ReportKeys.getHop(key) >> 2))
@@ -37,7 +47,7 @@ public final class ReportedHops {
   /** Returns the counts of {@code link} and its siblings; none if their ports are contradicted. */
   CableCounts countCables(int link) {
     return topology.isRedundantLink(link)
-        ? new CableCounts(topology.listRedundantLinks(link), getReports(link))
+        ? new CableCounts(topology.listRedundantLinks(link), modes, getReports(link))
         : CableCounts.NONE;
   }
 

@@ -80,6 +80,9 @@ public final class WindowEvidence {
   /** The outliers that the link explains in the latest fit, after division by the dispersion. */
   public double affectedCount;
 
+  /** The same for the link as the only cause. */
+  private double marginalCount;
+
   /**
    * By cell: the share of the link's excess in this and the adjacent bands that is in this band.
    */
@@ -105,6 +108,9 @@ public final class WindowEvidence {
 
   /** Whether the link is in maintenance and may carry traffic. */
   boolean isMaintained;
+
+  /** Whether such a link has also lost its own traffic, so that it may be dropping packets. */
+  boolean isPresumedCause;
 
   /** The link's gain when it was compared, which later exchanges of causes can change. */
   double comparedGain;
@@ -304,6 +310,7 @@ public final class WindowEvidence {
     }
     marginalEvidence = fitRates();
     conditionalEvidence = marginalEvidence;
+    marginalCount = affectedCount;
     for (int cell = 0; cell < rates.length; cell++) {
       int band = cell % BAND_COUNT;
       bandShares[cell] =
@@ -550,6 +557,11 @@ public final class WindowEvidence {
   /** Returns whether the link has many slow flows, nearly all of which stronger causes explain. */
   public boolean isExplainedByOthers() {
     return marginalEvidence >= 5 && conditionalEvidence < 0.2 * marginalEvidence;
+  }
+
+  /** Returns whether other causes account for most of the link's slow flows in the latest fit. */
+  boolean hasMostlyExplainedFlows() {
+    return 2 * affectedCount < marginalCount;
   }
 
   /**

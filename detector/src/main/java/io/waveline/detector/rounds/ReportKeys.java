@@ -8,7 +8,11 @@ public final class ReportKeys {
   private static final int HOP_BITS = 25;
   private static final int HOST_BITS = 7;
 
-  private static final long FIRST_TUNNEL_KEY = getFlowKey(OutlierFlow.HASH_RANGE + 1, 0, 0);
+  /** For each {@link MeteringMode}: its presence, and the statistics of each observer. */
+  private static final int MODE_COLUMN_COUNT =
+      1 + CableStatistic.OBSERVER_COUNT * CableStatistic.COUNT;
+
+  private static final long FIRST_TUNNEL_KEY = getModeKey(1 << MeteringMode.BITS);
 
   private ReportKeys() {}
 
@@ -43,9 +47,15 @@ public final class ReportKeys {
     return getFlowKey(OutlierFlow.HASH_RANGE, 0, 0) | hop;
   }
 
-  public static long getCableKey(int directedLink, int observer, CableStatistic statistic) {
+  /** Returns a key whose count is positive if any cable has records of {@code mode}. */
+  public static long getModeKey(int mode) {
+    return getRecordCountKey(0) + ((1 + (long) mode * MODE_COLUMN_COUNT) << HOP_BITS);
+  }
+
+  public static long getCableKey(
+      int directedLink, int observer, int mode, CableStatistic statistic) {
     long column = 1 + (long) observer * CableStatistic.COUNT + statistic.index;
-    return getRecordCountKey(encodeHop(directedLink, 0)) | column << HOP_BITS;
+    return getModeKey(mode) + (column << HOP_BITS) + encodeHop(directedLink, 0);
   }
 
   /** Returns the key of the first of the consecutive {@link TunnelCells}. */

@@ -4,19 +4,23 @@ import static io.waveline.detector.rounds.CableStatistic.OBSERVER_COUNT;
 
 import io.waveline.detector.rounds.CableStatistic;
 import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.MeteringMode;
 import io.waveline.detector.rounds.ReportKeys;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Counts the {@link CableStatistic}s of the members of bundles and of the links of multihomed
  * hosts. The records of every exporter count, so no two switches need to sample the same flows.
  */
 final class CableScan {
-  private static final int FIELD_BITS = Long.SIZE / CableStatistic.COUNT;
+  private static final int MODE_SHIFT = Long.SIZE - MeteringMode.BITS;
+  private static final long COUNTS_MASK = (1L << MODE_SHIFT) - 1;
+  private static final int FIELD_BITS = MODE_SHIFT / CableStatistic.COUNT;
   private static final long FIELD_MASK = (1L << FIELD_BITS) - 1;
 
   private final Topology topology;
@@ -26,11 +30,15 @@ final class CableScan {
   private final TracedRecords traced;
   private final MaskedFlows masked;
 
-  /** By directed link and observer: one field for each statistic. */
+  /**
+   * By directed link and observer: one field for each statistic, and their {@link MeteringMode}.
+   */
   private final long[] words;
 
-  /** By {@link ReportKeys#getCableKey}: what the fields could not hold. */
+  /** By {@link ReportKeys#getCableKey}: what the fields could not hold, and other modes. */
   private final CounterMap carries = new CounterMap();
+
+  private final BitSet modes = new BitSet();
 
   // The chunk's additions to words. A loop of their own overlaps the cache misses.
   private final IntArrayList pendingIndexes = new IntArrayList();
@@ -65,8 +73,11 @@ final class CableScan {
           || points.isRepetition(row)) {
         continue;
       }
+      int mode = findMode(row);
+      modes.set(mode);
       long increment =
-          packCount(CableStatistic.TESTED, traced.weights[flow])
+          ((long) mode << MODE_SHIFT)
+              + packCount(CableStatistic.TESTED, traced.weights[flow])
               + packCount(CableStatistic.OUTLIERS, scorer.levels[row] > 0 ? 1 : 0)
               + packCount(
                   CableStatistic.DEEP_OUTLIERS,
@@ -101,12 +112,27 @@ final class CableScan {
       for (int index = 2 * cable * OBSERVER_COUNT;
           index < 2 * (cable + 1) * OBSERVER_COUNT;
           index++) {
-        for (CableStatistic statistic : CableStatistic.values()) {
-          long count = unpackCount(statistic, words[index]) + carries.get(getKey(index, statistic));
-          if (count > 0) {
-            reports.add(getKey(index, statistic), count);
-          }
+        for (int mode = modes.nextSetBit(0); mode >= 0; mode = modes.nextSetBit(mode + 1)) {
+          collectMode(index, mode, reports);
         }
+      }
+    }
+  }
+
+  private int findMode(int row) {
+    return MeteringMode.encodeMode(
+        traits.columns.timeResolutionUs[row],
+        traits.hasTrait(row, RecordTraits.PACKET_SAMPLED) ? traits.samplingIntervals[row] : 1);
+  }
+
+  private void collectMode(int index, int mode, CounterMap reports) {
+    long word = words[index] >>> MODE_SHIFT == mode ? words[index] : 0;
+    for (CableStatistic statistic : CableStatistic.values()) {
+      long key = getKey(index, mode, statistic);
+      long count = unpackCount(statistic, word) + carries.get(key);
+      if (count > 0) {
+        reports.add(key, count);
+        reports.add(ReportKeys.getModeKey(mode), count);
       }
     }
   }
@@ -122,17 +148,23 @@ final class CableScan {
   }
 
   private void addIncrement(int index, long increment) {
-    words[index] += increment;
-    if (unpackCount(CableStatistic.TESTED, words[index]) > FIELD_MASK / 2) {
-      for (CableStatistic statistic : CableStatistic.values()) {
-        carries.add(getKey(index, statistic), unpackCount(statistic, words[index]));
+    long word = words[index];
+    if ((word ^ increment) >>> MODE_SHIFT == 0
+        && unpackCount(CableStatistic.TESTED, word) <= FIELD_MASK / 2) {
+      words[index] += increment & COUNTS_MASK;
+      return;
+    }
+    words[index] = increment;
+    for (CableStatistic statistic : CableStatistic.values()) {
+      long count = unpackCount(statistic, word);
+      if (count > 0) {
+        carries.add(getKey(index, (int) (word >>> MODE_SHIFT), statistic), count);
       }
-      words[index] = 0;
     }
   }
 
-  private static long getKey(int index, CableStatistic statistic) {
-    return ReportKeys.getCableKey(index / OBSERVER_COUNT, index % OBSERVER_COUNT, statistic);
+  private static long getKey(int index, int mode, CableStatistic statistic) {
+    return ReportKeys.getCableKey(index / OBSERVER_COUNT, index % OBSERVER_COUNT, mode, statistic);
   }
 
   private static long packCount(CableStatistic statistic, long count) {

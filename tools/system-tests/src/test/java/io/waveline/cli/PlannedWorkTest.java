@@ -28,6 +28,15 @@ class PlannedWorkTest {
   }
 
   @Test
+  void workingRackSwitchInMaintenanceHidesNoBlackholeOfItsPartner() throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, DUAL_HOMED_HOSTS, FLOW_SAMPLING);
+    fabric.addMaintenance("device", "tor19", 70, 150);
+    fabric.addEvent("L125", 80, 150, "blackhole, direction: down");
+
+    assertThat(fabric.analyzeRun(150, 1)).contains("alarm L125 raised");
+  }
+
+  @Test
   void deadSwitchInMaintenanceDoesNotBlameTheOtherEndsOfItsBundles() throws IOException {
     SimulatedFabric fabric = new SimulatedFabric(directory, BUNDLES, FLOW_SAMPLING);
     fabric.addMaintenance("device", "agg0", 80, 170);
