@@ -9,13 +9,13 @@ stayed exact, although nothing read it any more.
 snapshot outdated that mark.
 
 **Fix.** The takeover resets the whole region, with a mark that admission expands. A writer that has stood by and that marks its tables resets
-all its regions, so a forgotten `unknown` line is safe too.
+all its regions, so a forgotten `unknown` line is safe too. A snapshot that a region's `unknown` line interrupts no longer ends that span.
 
 **Rejected.** Dating the region's mark at the takeover would lose against a pending snapshot of the primary. Resetting all switches at every
 takeover would empty the fabric at each `routes send` of one change.
 
 **Remains.** A standby that was resumed in the middle of its input looks like one with plain tables, and leaves the other switches known.
 
-**Test.** `RouteTakeoverPropertyTest`.
+**Test.** `TakeoverTest` and `RouteTakeoverPropertyTest`.
 
 **Cost.** Two new kinds of marks between a feed and the analyzers, which are therefore upgraded first. The log has none of them.

@@ -11,7 +11,7 @@ batch that passes the watermark.
 
 **Rejected.** Never resetting for a writer that starts behind would keep the switches known that a lagging standby has not reached.
 
-**Test.** `RouteTakeoverPropertyTest`. `DerivedTakeoverTest.successorAppliesTiedEventsOfParallelCables` advanced the watermark without its
+**Test.** `TakeoverTest` and `RouteTakeoverPropertyTest`. `DerivedTakeoverTest.successorAppliesTiedEventsOfParallelCables` advanced the watermark without its
 writer, and now does so with the writer's next batch. Its assertions are unchanged.
 
 **Cost.** A writer that takes over while it is behind sends its tables twice.

@@ -8,11 +8,12 @@ cluster had only the changed route, and traced flows exactly over the wrong spin
 **Cause.** The later snapshot made the takeover reset the switch, and the first plain line was then swept as its whole table.
 
 **Fix.** A takeover resets a switch only if the input determines its routes at that time. Only a snapshot ends such a reset, and an input with
-snapshots sends no sweeps.
+snapshots sends no sweeps. A stream that resumes inside a snapshot was refused. The end of that snapshot is now a mark that changes nothing if
+the cluster has the snapshot, and otherwise makes the switch unknown.
 
 **Remains.** Before its first snapshot, a resumed input looks like plain tables. That matters only in a restored cluster, where the manual asks
 for the input from its beginning.
 
-**Test.** `RouteTakeoverPropertyTest`.
+**Test.** `TakeoverTest` and `RouteTakeoverPropertyTest`.
 
 **Cost.** After a restore, a feed that mixes plain tables with snapshots leaves the routes that its plain tables omit unknown.

@@ -8,6 +8,6 @@
 
 **Fix.** `FullTableMarker` turns each switch's first lines into a real snapshot, which takes effect with the latest of them.
 
-**Test.** `RouteTakeoverPropertyTest`.
+**Test.** `TakeoverTest` and `RouteTakeoverPropertyTest`.
 
 **Cost.** Changes before the first watermark take effect together with the table, instead of at their own times.

@@ -57,7 +57,7 @@ final class RoutesSendCommand implements Callable<Integer> {
     try (ClusterClient client = cluster.openClient(Permission.WRITE);
         RouteFeedReader reader =
             isStandardInput
-                ? new RouteFeedReader("standard input", System.in, null)
+                ? RouteFeedReader.openResumable("standard input", System.in)
                 : RouteFeedReader.open(file, null)) {
       long updateCount =
           RouteFeedUploader.uploadFeed(

@@ -193,7 +193,17 @@ class WrongInputsTest {
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
 
     fabric.setRackRoutesStated(2, false);
-    fabric.runWindows(12, WrongInputsTest::stallUpwardFlow);
+    IntStream.range(0, TestFabric.SPINE_COUNT)
+        .forEach(spine -> fabric.setSpineRouteStated(spine, 2, true));
+    fabric.runWindows(3, WrongInputsTest::stallUpwardFlow);
+    // The switch reorders its uplinks, and the flows that stalled on the faulty one stay stalled.
+    fabric.reversedRack = 2;
+    fabric.runWindows(
+        6,
+        flow ->
+            flow.isStalled =
+                flow.source / TestFabric.HOSTS_PER_RACK == 2
+                    && flow.sendsDataOver(TestFabric.getUplinkId(2, 2)));
 
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
   }

@@ -89,6 +89,14 @@ final class UnknownRoutesTest {
   }
 
   @Test
+  void snapshotThatBeganBeforeItsRegionBecameUnknownLeavesTheSwitchUnknown() throws IOException {
+    commitLines(SNAPSHOT.replace("3500,\"watermark\"", "3500,\"region\":\"\",\"unknown\""));
+
+    assertThat(getView(0, 9_000).getUnknownUntilMs(fabric.topology.findDevice("t1")))
+        .isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void snapshotReplacesTheTableAtItsEndAndOutdatesEarlierLines() throws IOException {
     commitBatch(RouteBatch.of(List.of(RACK_ROUTE), 2_000));
 

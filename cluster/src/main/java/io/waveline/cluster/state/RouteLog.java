@@ -136,13 +136,13 @@ public final class RouteLog {
     }
 
     private void addBatch(RoutingHistory history, RouteBatch batch, boolean isVersion1) {
+      if (writerFeeds != null) {
+        history.recordWriter(batch, writerFeeds);
+      }
       history.addUpdates(
           isVersion1
               ? batch.selectUpdates(timeMs -> timeMs > previousWatermarkMs, batch.getWatermarkMs())
               : batch);
-      if (writerFeeds != null) {
-        history.recordWriter(batch, writerFeeds);
-      }
     }
   }
 

@@ -110,6 +110,21 @@ final class RouteFeedMoveTest {
   }
 
   @Test
+  void oneChangeOfTheTargetFeedDoesNotConfirmTheFormerTable() throws IOException {
+    advanceWatermarks(getWindowStartMs(2));
+    publishWindow(0);
+    moveSpine();
+
+    submitRoutes(
+        TARGET_FEED,
+        TestFabric.createRoutes(getWindowStartMs(3)).subList(1, 2),
+        getWindowStartMs(3));
+    advanceWatermarks(getWindowStartMs(5));
+
+    assertThat(isSpineUnknownAt(getWindowStartMs(4))).isTrue();
+  }
+
+  @Test
   void switchStaysKnownIfItsWriterHasBothFeeds() throws IOException {
     RouteBatch tables =
         RouteBatch.of(TestFabric.createRoutes(getWindowStartMs(0)), getWindowStartMs(2));

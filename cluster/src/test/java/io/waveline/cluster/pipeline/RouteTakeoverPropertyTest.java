@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares a simulated cluster with the {@link TrueRoutes}, while independent feeds that reach
@@ -66,6 +67,7 @@ final class RouteTakeoverPropertyTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  @ValueSource(ints = 162)
   void knownRoutesAreTrueAndStatedRoutesAreKnown(int seed) throws IOException {
     random = new Random(seed);
     cluster = new PipelineCluster(new Simulation(seed), 1, 1, 64 << 20, PipelineCluster.RETENTION);
@@ -111,7 +113,7 @@ final class RouteTakeoverPropertyTest {
     events.add(nowMs + ": takeover of feed '" + primary.feed + "'");
   }
 
-  /** Resumes at a line outside of snapshots. {@code --full-tables} needs the first line. */
+  /** Resumes at any committed line, but {@code --full-tables} needs the first one. */
   private void resumeSource(Source source) throws IOException {
     int committedCount =
         source.lines.indexOf(
@@ -260,7 +262,8 @@ final class RouteTakeoverPropertyTest {
       count--;
     }
     byte[] text = String.join("", lines.subList(0, count)).getBytes(UTF_8);
-    RouteFeedReader reader = new RouteFeedReader("routes", new ByteArrayInputStream(text), null);
+    RouteFeedReader reader =
+        RouteFeedReader.openResumable("routes", new ByteArrayInputStream(text));
     for (RouteBatch batch; (batch = reader.readBatch()) != null; ) {
       sender.addRoutes(batch);
     }
@@ -272,7 +275,6 @@ final class RouteTakeoverPropertyTest {
     final String feed;
     final boolean hasPlainTables = random.nextInt(3) == 0;
 
-    /** Each element is one line, or the lines of one table. */
     final List<String> lines = new ArrayList<>();
 
     final Set<String> reachedSwitches = new HashSet<>();
@@ -301,7 +303,7 @@ final class RouteTakeoverPropertyTest {
 
     /** Loses a switch, or prints its table. A reached switch may also be read again. */
     void toggleSwitch(String name) {
-      long timeMs = nowMs + (lines.size() > SWITCHES.size() + 1 ? 1 : 0);
+      long timeMs = nowMs + (host.isEmpty() ? 0 : 1);
       if (reachedSwitches.contains(name) && random.nextBoolean()) {
         reachedSwitches.remove(name);
         statedSwitches.remove(name);
@@ -309,10 +311,11 @@ final class RouteTakeoverPropertyTest {
         return;
       }
       Map<String, List<Integer>> table = truth.getTable(name, timeMs);
-      lines.add(
+      String text =
           printedSwitches.add(name) && hasPlainTables
               ? RouteFeedModel.formatRoutes(timeMs, getName(name), table)
-              : RouteFeedModel.formatSnapshot(timeMs, getName(name), table));
+              : RouteFeedModel.formatSnapshot(timeMs, getName(name), table);
+      text.lines().forEach(line -> lines.add(line + "\n"));
       reachedSwitches.add(name);
       if (getFeed(name).equals(feed)) {
         statedSwitches.add(name);

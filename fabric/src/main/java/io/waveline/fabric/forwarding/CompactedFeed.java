@@ -193,6 +193,8 @@ public final class CompactedFeed {
         }
       } else if (update.kind() == Kind.UNKNOWN_REGION) {
         regionMarkTimesMs.merge(name, isFirstLine ? Long.MIN_VALUE : update.timeMs(), Math::min);
+      } else if (update.kind() == Kind.PARTIAL_SNAPSHOT) {
+        hasSnapshots = true;
       } else {
         boolean isFirst = !tableTimesMs.containsKey(name) && !newTimesMs.containsKey(name);
         deviceMarkTimesMs.merge(name, isFirst ? Long.MIN_VALUE : update.timeMs(), Math::min);

@@ -133,7 +133,8 @@ final class FeedAssignments {
         switchNames.add(name);
       }
     }
-    for (RouteUpdate table : TableStatements.listTables(batch, switchNames, stated)) {
+    for (RouteUpdate table :
+        TableStatements.listTables(batch, switchNames, stated, writerFeedsBySwitch::containsKey)) {
       recordStatement(
           table.deviceName(), writerFeeds, Math.max(table.timeMs(), stated.getWatermarkMs() + 1));
     }

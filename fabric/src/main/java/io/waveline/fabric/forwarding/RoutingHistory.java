@@ -187,7 +187,7 @@ public final class RoutingHistory {
         previous, topology, Math.max(fromMs, getWatermarkMs() + 1), hasRegionalFeeds);
   }
 
-  /** Records that the writer of {@code writerFeeds} has sent {@code batch}. */
+  /** Records that the writer of {@code writerFeeds} has sent {@code batch}, which is added next. */
   public void recordWriter(RouteBatch batch, RegionSet writerFeeds) {
     if (batch.getFormat().takesAnyRouteForTable()) {
       assignments.recordStatements(batch.getColumns(), writerFeeds, getWatermarkMs());

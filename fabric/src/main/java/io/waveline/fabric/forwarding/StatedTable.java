@@ -93,11 +93,8 @@ final class StatedTable {
             changes);
       }
       case SNAPSHOT -> applySnapshot(statedTimeMs, timeMs, changes);
-      case UNKNOWN -> {
-        if (statedTimeMs >= snapshotTimeMs) {
-          unknownTimeMs = Math.max(unknownTimeMs, statedTimeMs);
-        }
-      }
+      case UNKNOWN -> markUnknown(statedTimeMs);
+      case PARTIAL_SNAPSHOT -> markUnknown(statedTimeMs - 1);
       case ORDER_VERIFIED -> isOrderVerified |= statedTimeMs == snapshotTimeMs;
       case RESET -> resetEntries();
       case SWEEP -> removeEntries(entry -> entry.statedTimeMs() == STALE_TIME_MS, timeMs, changes);
@@ -303,6 +300,12 @@ final class StatedTable {
           prefix, new Entry(statedTimeMs, nextHops, isTie ? update.tieWatermarkMs() : NO_TIME));
     } else if (!isTie) {
       putEntry(prefix, new Entry(statedTimeMs, current.nextHops()));
+    }
+  }
+
+  private void markUnknown(long statedTimeMs) {
+    if (statedTimeMs >= snapshotTimeMs) {
+      unknownTimeMs = Math.max(unknownTimeMs, statedTimeMs);
     }
   }
 

@@ -11,18 +11,23 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Finds the devices of which a batch states the whole table. */
 final class TableStatements {
   private TableStatements() {}
 
   /**
-   * Returns a {@link Kind#SNAPSHOT} mark for each table of {@code deviceNames}. Plain lines are a
-   * table only if they replace every route in force. A writer that numbers its batches also has to
-   * mark them as the device's first lines, with a {@link Kind#SWEEP}.
+   * Returns a {@link Kind#SNAPSHOT} mark for each table of {@code deviceNames}, before the batch is
+   * applied. Plain lines are a table only if they replace every route in force. Those of a numbered
+   * batch may be the first changes of a resumed input, so they also need a {@link Kind#SWEEP}, and
+   * a former table that plain lines have stated too.
    */
   static List<RouteUpdate> listTables(
-      RouteBatch batch, Set<String> deviceNames, StatedRoutes stated) {
+      RouteBatch batch,
+      Set<String> deviceNames,
+      StatedRoutes stated,
+      Predicate<String> hasFormerTable) {
     List<RouteUpdate> tables = new ArrayList<>();
     Set<String> candidates = new HashSet<>();
     if (batch.getRequestDigest() != RouteBatch.NO_REQUEST_DIGEST) {
@@ -32,7 +37,10 @@ final class TableStatements {
       if (mark.kind() == Kind.SNAPSHOT && deviceNames.contains(mark.deviceName())) {
         tables.add(mark);
       } else if (mark.kind() == Kind.SWEEP && deviceNames.contains(mark.deviceName())) {
-        candidates.add(mark.deviceName());
+        if (hasFormerTable.test(mark.deviceName())
+            && !stated.getTable(mark.deviceName()).hasSnapshot()) {
+          candidates.add(mark.deviceName());
+        }
       }
     }
     Map<String, Set<Prefix>> replacedPrefixes = new HashMap<>();

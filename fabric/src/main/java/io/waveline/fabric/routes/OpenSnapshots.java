@@ -1,15 +1,38 @@
 package io.waveline.fabric.routes;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Holds the routes of each snapshot back until its end, so that no part of it takes effect. */
 final class OpenSnapshots {
   private final Map<String, List<RouteUpdate>> routesByDevice = new LinkedHashMap<>();
+
+  /** For the snapshots that a region's mark has interrupted, the time of that mark. */
+  private final Map<String, Long> interruptionTimesMs = new HashMap<>();
+
+  /** Null unless the input may begin inside a snapshot; then the devices that have had a bound. */
+  private @Nullable Set<String> boundedDevices;
+
   private long routeCount;
+
+  void allowPartialSnapshots() {
+    boundedDevices = new HashSet<>();
+  }
+
+  /**
+   * The regions of the devices are not known here. Each open snapshot is therefore dated before the
+   * mark at {@code statedTimeMs}, so that it does not end that mark's unknown span.
+   */
+  void recordUnknownRegion(long statedTimeMs) {
+    routesByDevice.keySet().forEach(name -> interruptionTimesMs.putIfAbsent(name, statedTimeMs));
+  }
 
   /** Discards an unfinished snapshot of the device. */
   void beginSnapshot(String deviceName, boolean isOrderVerified) {
@@ -21,6 +44,10 @@ final class OpenSnapshots {
   }
 
   void abortSnapshot(String deviceName) {
+    if (boundedDevices != null) {
+      boundedDevices.add(deviceName);
+    }
+    interruptionTimesMs.remove(deviceName);
     List<RouteUpdate> routes = routesByDevice.remove(deviceName);
     routeCount -= routes == null ? 0 : routes.size();
   }
@@ -41,13 +68,23 @@ final class OpenSnapshots {
   /** Returns {@code mark} and the routes of its snapshot, all with its times. */
   List<RouteUpdate> endSnapshot(RouteUpdate mark) {
     List<RouteUpdate> updates = routesByDevice.get(mark.deviceName());
+    if (updates == null && boundedDevices != null && boundedDevices.add(mark.deviceName())) {
+      return List.of(
+          RouteUpdate.createMark(
+                  RouteUpdate.Kind.PARTIAL_SNAPSHOT, mark.statedTimeMs(), mark.deviceName())
+              .withTimeMs(mark.timeMs()));
+    }
     if (updates == null) {
       throw new IllegalArgumentException(
           "the snapshot of '" + mark.deviceName() + "' ends, but has no \"begin\" line");
     }
+    long statedTimeMs =
+        Math.min(
+            mark.statedTimeMs(),
+            interruptionTimesMs.getOrDefault(mark.deviceName(), Long.MAX_VALUE) - 1);
     abortSnapshot(mark.deviceName());
-    updates.replaceAll(route -> route.withTimes(mark.timeMs(), mark.statedTimeMs()));
     updates.addFirst(mark);
+    updates.replaceAll(update -> update.withTimes(mark.timeMs(), statedTimeMs));
     return updates;
   }
 

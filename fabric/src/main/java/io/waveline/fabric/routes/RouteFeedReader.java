@@ -46,6 +46,13 @@ public final class RouteFeedReader implements Closeable {
     return new RouteFeedReader(file.toString(), Files.newInputStream(file), topology);
   }
 
+  /** Returns a reader for a writer, whose input may be resumed inside a snapshot. */
+  public static RouteFeedReader openResumable(String sourceName, InputStream input) {
+    RouteFeedReader reader = new RouteFeedReader(sourceName, input, null);
+    reader.parser.allowPartialSnapshots();
+    return reader;
+  }
+
   /** Reads the whole file and throws at its first invalid line. */
   public static void validate(Path file, @Nullable Topology topology) throws IOException {
     try (RouteFeedReader reader = open(file, topology)) {

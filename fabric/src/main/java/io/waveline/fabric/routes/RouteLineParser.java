@@ -68,6 +68,10 @@ final class RouteLineParser {
     onAllocation = listener;
   }
 
+  void allowPartialSnapshots() {
+    snapshots.allowPartialSnapshots();
+  }
+
   long getOtherVrfUpdateCount() {
     return otherVrfUpdateCount;
   }
@@ -231,6 +235,7 @@ final class RouteLineParser {
     if (region == null) {
       throw new IllegalArgumentException("device or region is missing");
     }
+    snapshots.recordUnknownRegion(statedTimeMs);
     return createMark(Kind.UNKNOWN_REGION, region);
   }
 

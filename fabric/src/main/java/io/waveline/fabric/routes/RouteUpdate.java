@@ -42,7 +42,12 @@ public record RouteUpdate(
     /** Stands for {@link #createResetMarks} of each switch in the region {@code deviceName}. */
     RESET_REGION,
     /** Like {@link #RESET_REGION}, for all regions of the writer. The name is empty. */
-    RESET_FEED;
+    RESET_FEED,
+    /**
+     * The end of a snapshot whose beginning a resumed input lacks. It makes the device unknown,
+     * unless that snapshot has been stated before.
+     */
+    PARTIAL_SNAPSHOT;
 
     /** Such marks are replaced with those of switches before a batch is logged or applied. */
     public boolean isRegional() {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
+import io.waveline.cluster.pipeline.verify.LearnedHashLoader.WindowHashes;
 import io.waveline.cluster.state.ArchivePage;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
@@ -26,13 +27,17 @@ import io.waveline.fabric.tracing.Tracer;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.views.PublishedWindow;
 import io.waveline.window.WindowContext;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The path of one flow at one time. */
 public final class TraceEndpoints {
@@ -84,13 +89,26 @@ public final class TraceEndpoints {
             parsePort(context, "source_port"),
             parsePort(context, "destination_port"),
             (int) Requests.getLong(context, "protocol", TCP, 0, 255));
-    LearnedHashes hashes = loadHashes(topology);
+    Optional<WindowHashes> latest = loadHashes(ClusterState::getLastWindow);
+    LearnedHashes hashes =
+        latest
+            .filter(window -> window.topologyHash().equals(topology.getContentHash()))
+            .map(WindowHashes::learned)
+            .orElse(LearnedHashes.EMPTY);
+    // A hash may have been corrected since the traced time, or found to be wrong only later.
+    BitSet distrusted = new BitSet();
+    Stream.of(latest, loadHashes(state -> findEarlierWindow(state, routes.timeMs)))
+        .flatMap(Optional::stream)
+        .flatMap(window -> window.distrustedSwitches().stream())
+        .mapToInt(topology::findDevice)
+        .filter(device -> device != Topology.NONE && !topology.isHost(device))
+        .forEach(distrusted::set);
     Responses.sendJson(
         context,
         new Trace(
             routes.timeMs,
-            tracePath(routes, hashes, key),
-            tracePath(routes, hashes, key.reverse())));
+            tracePath(routes, hashes, distrusted, key),
+            tracePath(routes, hashes, distrusted, key.reverse())));
   }
 
   private TracedRoutes loadRoutes(long requestedMs) {
@@ -117,37 +135,37 @@ public final class TraceEndpoints {
         window.settings().computeRouteUncertaintyMs());
   }
 
-  /** Returns the hashes of the latest window, if they are available and for {@code topology}. */
-  private LearnedHashes loadHashes(Topology topology) {
-    Optional<LearnedHashes> hashes =
-        node.await(
-            (analyzer, callback) -> {
-              CommittedWindow latest = analyzer.getState().getLastWindow();
-              if (latest == null) {
-                callback.accept(Optional.empty());
-                return;
-              }
-              analyzer
-                  .getRouting()
-                  .queryContext(
-                      latest.line().startMs(),
-                      found ->
-                          found
-                              .filter(
-                                  window ->
-                                      window
-                                          .topology()
-                                          .getContentHash()
-                                          .equals(topology.getContentHash()))
-                              .ifPresentOrElse(
-                                  window ->
-                                      analyzer
-                                          .getPipeline()
-                                          .getHashLoader()
-                                          .loadHashes(latest, window, callback),
-                                  () -> callback.accept(Optional.empty())));
-            });
-    return hashes.orElse(LearnedHashes.EMPTY);
+  /** Returns the recent window at {@code timeMs}, unless that is the latest one. */
+  private static @Nullable CommittedWindow findEarlierWindow(ClusterState state, long timeMs) {
+    long startMs = Windows.getStartMs(timeMs);
+    return startMs + Windows.LENGTH_MS < state.getNextWindowStartMs()
+        ? state.getRecentWindow(startMs)
+        : null;
+  }
+
+  /** Returns the hashes of the selected window, if there is one and they are available. */
+  private Optional<WindowHashes> loadHashes(
+      Function<ClusterState, @Nullable CommittedWindow> selectWindow) {
+    return node.await(
+        (analyzer, callback) -> {
+          CommittedWindow window = selectWindow.apply(analyzer.getState());
+          if (window == null) {
+            callback.accept(Optional.empty());
+            return;
+          }
+          analyzer
+              .getRouting()
+              .queryContext(
+                  window.line().startMs(),
+                  found ->
+                      found.ifPresentOrElse(
+                          context ->
+                              analyzer
+                                  .getPipeline()
+                                  .getHashLoader()
+                                  .loadHashes(window, context, callback),
+                          () -> callback.accept(Optional.empty())));
+        });
   }
 
   private static long selectWindow(ClusterState state, long requestedMs) {
@@ -198,7 +216,8 @@ public final class TraceEndpoints {
         Requests.parseLong(parameter, Requests.requireParameter(context, parameter), 0, 65_535);
   }
 
-  private static Path tracePath(TracedRoutes routes, LearnedHashes hashes, FlowKey key) {
+  private static Path tracePath(
+      TracedRoutes routes, LearnedHashes hashes, BitSet distrusted, FlowKey key) {
     Topology topology = routes.view.getTopology();
     Set<LearnedHash> usedHashes = new LinkedHashSet<>();
     MemberPredictor recorder =
@@ -220,7 +239,7 @@ public final class TraceEndpoints {
           }
         };
     TracedPath path =
-        new Tracer(routes.view.withPredictor(recorder))
+        new Tracer(routes.view.withPredictor(recorder), distrusted)
             .traceFlow(
                 key, routes.timeMs - routes.uncertaintyMs, routes.timeMs + routes.uncertaintyMs);
     return new Path(

@@ -1,0 +1,133 @@
+package io.waveline.fabric;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.fabric.forwarding.CompactedFeed;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.forwarding.RoutingView;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteFeedReader;
+import io.waveline.fabric.routes.RouteValidator;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a new writer's input does to the routes of t1 that its predecessor has committed. */
+final class TakeoverTest {
+  private static final String UNKNOWN_REGION = formatLine(500, "\"region\":\"\",\"unknown\":true");
+  private static final String CHANGE = formatRoute(8_000, "0.0.0.0/0", 12);
+
+  private final Topology topology = new LeafSpine(EcmpHash.MURMUR3).topology;
+  private final RoutingHistory history = new RoutingHistory();
+
+  @Test
+  void resumedInputKeepsTheRoutesThatItsFirstChangeOmits() throws IOException {
+    takeOver(false, formatSnapshot(1_000) + CHANGE, 10_000);
+
+    takeOver(false, CHANGE + formatSnapshot(50_000), 60_000);
+
+    assertRoutesUnchanged(10_000, 49_999);
+  }
+
+  /** The predecessor has committed the whole snapshot, or none of it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void inputThatBeginsInsideASnapshotNeedsItsPredecessorsCopy(boolean isCommitted)
+      throws IOException {
+    takeOver(false, formatSnapshot(1_000) + (isCommitted ? formatSnapshot(9_000) : ""), 8_000);
+
+    takeOver(false, formatSnapshot(9_000).split("\n", 3)[2], 20_000);
+
+    assertThat(isUnknownAt(20_000)).isEqualTo(!isCommitted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedTablesKeepANewerChange(boolean replacesTables) throws IOException {
+    String tables = replacesTables ? formatTable(1_000) : formatSnapshot(1_000);
+    takeOver(replacesTables, tables, 1_000);
+    history.apply(parseLines(CHANGE, 10_000));
+
+    takeOver(replacesTables, tables, 1_000);
+    history.advanceWatermark(20_000);
+
+    assertRoutesUnchanged(10_000, 20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {7_000, 13_000})
+  void switchThatTheStandbyHasNotReachedIsUnknown(long standbyWatermarkMs) throws IOException {
+    takeOver(false, formatSnapshot(1_000), 10_000);
+
+    CompactedFeed standby = takeOver(false, UNKNOWN_REGION, standbyWatermarkMs);
+    commitBatch(standby.addBatch(RouteBatch.of(List.of(), 20_000)));
+
+    assertThat(List.of(isUnknownAt(10_000), isUnknownAt(10_001), isUnknownAt(20_000)))
+        .containsExactly(false, true, true);
+  }
+
+  @Test
+  void fullTablesEndTheUnknownSpanOfTheirRegionAtEveryTakeover() throws IOException {
+    takeOver(true, UNKNOWN_REGION + formatTable(1_000), 10_000);
+    takeOver(true, UNKNOWN_REGION + formatTable(1_000), 30_000);
+
+    assertThat(isUnknownAt(1_000)).isFalse();
+    assertRoutesUnchanged(1_000, 30_000);
+  }
+
+  private CompactedFeed takeOver(boolean replacesTables, String lines, long watermarkMs)
+      throws IOException {
+    CompactedFeed feed = new CompactedFeed(replacesTables);
+    feed.addBatch(parseLines(lines, watermarkMs));
+    commitBatch(feed.createTakeover(history.getWatermarkMs()));
+    return feed;
+  }
+
+  private void commitBatch(RouteBatch batch) {
+    history.apply(
+        RouteBatch.decode(batch.encode())
+            .expandRegions(new RouteValidator(topology)::listSwitches));
+  }
+
+  private boolean isUnknownAt(long timeMs) {
+    return getView(timeMs, timeMs).hasUnknownRoute(topology.findDevice("t1"));
+  }
+
+  private void assertRoutesUnchanged(long fromMs, long toMs) {
+    assertThat(getView(fromMs, toMs).getDigest()).isEqualTo(getView(fromMs, fromMs).getDigest());
+  }
+
+  private RoutingView getView(long fromMs, long toMs) {
+    return history.getView(topology, fromMs, toMs);
+  }
+
+  private static RouteBatch parseLines(String lines, long watermarkMs) throws IOException {
+    byte[] text = (lines + formatLine(watermarkMs, "\"watermark\":true")).getBytes(UTF_8);
+    return RouteFeedReader.openResumable("routes", new ByteArrayInputStream(text))
+        .readRequest(_ -> {});
+  }
+
+  private static String formatSnapshot(long timeMs) {
+    return formatLine(timeMs, "\"device\":\"t1\",\"snapshot\":\"begin\"")
+        + formatTable(timeMs)
+        + formatLine(timeMs, "\"device\":\"t1\",\"snapshot\":\"end\"");
+  }
+
+  private static String formatTable(long timeMs) {
+    return formatRoute(timeMs, "0.0.0.0/0", 11) + formatRoute(timeMs, "10.0.2.0/24", 11);
+  }
+
+  private static String formatRoute(long timeMs, String prefix, int nextHop) {
+    return formatLine(
+        timeMs,
+        "\"device\":\"t1\",\"prefix\":\"%s\",\"next_hops\":[%d]".formatted(prefix, nextHop));
+  }
+
+  private static String formatLine(long timeMs, String fields) {
+    return "{\"time_ms\":" + timeMs + "," + fields + "}\n";
+  }
+}
