@@ -26,6 +26,7 @@ import io.waveline.detector.attribution.causes.SlowHost;
 import io.waveline.detector.attribution.causes.SlowServices;
 import io.waveline.detector.attribution.causes.TenantLimit;
 import io.waveline.detector.attribution.causes.UnexportedLoad;
+import io.waveline.detector.attribution.causes.UniformSlowdown;
 import io.waveline.detector.attribution.causes.UnknownCause;
 import io.waveline.detector.attribution.causes.UnsampledLoad;
 import io.waveline.detector.attribution.causes.WideService;
@@ -236,6 +237,13 @@ public record Attribution(
         && !fault.blocksFlows();
   }
 
+  /** Returns whether a factor or a wait fits the flows better than any mechanism of a link. */
+  public boolean fitsSlowHostBetter() {
+    return Stream.concat(alternatives.stream(), extent.stream())
+        .filter(other -> other.cause instanceof SlowHost || other.cause instanceof UniformSlowdown)
+        .anyMatch(other -> other.comparison.evidence() < 0);
+  }
+
   /** Returns whether the fault has not won, and a cause of {@code category} is reported instead. */
   public boolean hasObjection(Category category) {
     return !isLinkFault() && findLeadingAlternative().comparison.category() == category;
@@ -254,6 +262,22 @@ public record Attribution(
                     && (other.isRuledOut()
                         || other.cause == CountCause.SWITCH
                         || other.cause == CountCause.SHARED_TRAFFIC));
+  }
+
+  /**
+   * Returns whether most links of a switch block flows. Its hosts may all be down instead, which no
+   * record can rule out. The blocked flows need no records of the switch itself.
+   */
+  public boolean isBlockingSwitch() {
+    boolean hasSilentHost =
+        findPossible(Category.SILENT_HOST).isPresent()
+            && alternatives.stream()
+                .filter(other -> other.cause instanceof CountCause)
+                .allMatch(other -> other.isRuledOut() || other.cause == CountCause.SWITCH);
+    return fault.blocksFlows()
+        && hasObjection(Category.SWITCH)
+        && findLeadingAlternative().computeLogOdds() < 0
+        && (hasSilentHost || isWiderFault());
   }
 
   /** Returns the causes that are more probable than the fault, besides a load that is still due. */

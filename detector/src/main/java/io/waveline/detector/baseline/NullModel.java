@@ -67,7 +67,7 @@ public final class NullModel {
   /** For each of {@link #excessLinks}: its rates by direction and band. */
   private final Int2ObjectOpenHashMap<float[]> excessRatesByLink = new Int2ObjectOpenHashMap<>();
 
-  /** By band: the rate among the flows that avoid one of the {@link SpreadFaults}, or 1. */
+  /** By band: the limit from {@link #estimateOtherRate}, or 1. */
   private final double[] maxBandRates = {1, 1, 1, 1};
 
   /** The few links with an excess rate. Unlike the rates, this set stays in the cache. */
@@ -302,16 +302,26 @@ public final class NullModel {
         }
         bandRates[band] = Math.max(bandRates[band], computeLowerBound(outlierSum, exposureSum));
       }
-      if (counts.hasOpaqueFlows()
-          && bandRates[band] > MIN_TOLERANCES[band] * pooled.getBandRate(band)) {
-        maxBandRates[band] =
-            Math.max(
-                SpreadFaults.estimateOtherRate(topology, counts, band), pooled.getBandRate(band));
+      if (bandRates[band] > MIN_TOLERANCES[band] * pooled.getBandRate(band)) {
+        maxBandRates[band] = Math.max(estimateOtherRate(counts, band), pooled.getBandRate(band));
         bandRates[band] = Math.min(bandRates[band], maxBandRates[band]);
       }
     }
     estimateTrafficFactors(counts, step, isCovered);
     setTolerances();
+  }
+
+  /**
+   * Returns the rate of {@code band} without one faulty link or switch that raises the rates of all
+   * hosts, or 1. The mild rates of healthy switches differ with their load.
+   */
+  private double estimateOtherRate(LinkCounts counts, int band) {
+    return Math.min(
+        counts.hasOpaqueFlows() ? SpreadFaults.estimateOtherRate(topology, counts, band) : 1,
+        band == Severity.MILD
+            ? 1
+            : CentralSwitches.estimateOtherRate(
+                topology, counts, band, pooled.getDispersion(/* isHostLink= */ false, band)));
   }
 
   /**

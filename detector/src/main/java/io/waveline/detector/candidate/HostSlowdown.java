@@ -33,7 +33,8 @@ public record HostSlowdown(ServiceFactors factors, HostOffsets.Pair offsets) {
   private static final double MIN_EXPLAINED_SHARE = 0.8;
 
   /**
-   * What inexact factors leave fits a delay or a ceiling, with up to this share of their evidence.
+   * What inexact factors leave fits a delay, a ceiling or the wide spread of repeated timeouts,
+   * with up to this share of their evidence.
    */
   private static final double MAX_ERROR_SHARE = 1 / MIN_EXPLAINED_SHARE - 1;
 
@@ -99,7 +100,7 @@ public record HostSlowdown(ServiceFactors factors, HostOffsets.Pair offsets) {
     Attribution attribution = Attribution.attributeCause(input, corrected);
     LinkFault fault = attribution.fault();
     boolean isModelError =
-        fault.getSymptom() != Symptom.LOSS
+        (fault.getSymptom() != Symptom.LOSS || fault.hasTimeoutsInMostFlows())
             && !fault.blocksFlows()
             && fault.fit().computeLogPosterior() < MAX_ERROR_SHARE * confirmed.logPosterior();
     if (attribution.isLinkFault() && !isModelError) {

@@ -116,7 +116,8 @@ record Assessment(
         isThinned,
         isCovered,
         SwitchAttribution.reviseConclusion(this, switches, observation)
-            .or(() -> UntracedPaths.reviseConclusion(this, observation)),
+            .or(() -> UntracedPaths.reviseConclusion(this, observation))
+            .or(() -> StoppedSwitches.reviseConclusion(this, observation)),
         slowdown,
         established,
         decision);
@@ -186,7 +187,7 @@ record Assessment(
       return established.get().conclusion();
     }
     if (attribution.isEmpty()
-        || !isCovered
+        || !(isCovered || attribution.get().isBlockingSwitch())
         || (isDebouncing() && !attribution.get().mayBeHostQueue())) {
       return Conclusion.UNDECIDED;
     }
@@ -207,14 +208,25 @@ record Assessment(
             .orElse(isDebouncing() ? Conclusion.Kind.HOST_OR_LINK : Conclusion.Kind.LINK_FAULT);
     return new Conclusion(
         kind,
-        hasObjection(Category.SILENT_HOST)
-            ? Symptom.BLACKHOLE
-            : attribution.get().fault().getSymptom(),
+        findSymptom(attribution.get(), kind),
         findOnsetMs(attribution.get().fault()),
         kind == Conclusion.Kind.SWITCH
             ? findObjection().orElseThrow().comparison().subject()
             : Topology.NONE,
         describeConclusion());
+  }
+
+  /** The records show neither loss nor latency while a slow host fits the flows better. */
+  private Symptom findSymptom(Attribution result, Conclusion.Kind kind) {
+    if (hasObjection(Category.SILENT_HOST)) {
+      return Symptom.BLACKHOLE;
+    }
+    Symptom symptom = result.fault().getSymptom();
+    return (kind == Conclusion.Kind.HOST_OR_LINK
+            && (symptom == Symptom.LOSS || symptom == Symptom.LATENCY)
+            && result.fitsSlowHostBetter())
+        ? Symptom.UNKNOWN
+        : symptom;
   }
 
   /**
@@ -250,13 +262,13 @@ record Assessment(
    */
   private boolean isSwitchFault(Attribution result) {
     Symptom symptom = result.fault().getSymptom();
-    return result.isWiderFault()
+    return (result.isWiderFault() || result.isBlockingSwitch())
         && !((candidate.getEpisode().hasShiftedTraffic() || !result.fault().affectsMostFlows())
             && (symptom == Symptom.LATENCY || symptom == Symptom.REDUCED_RATE));
   }
 
   /** The episode's onset is a time at which slow flows had ended; the sample has their starts. */
-  private long findOnsetMs(LinkFault fault) {
+  long findOnsetMs(LinkFault fault) {
     long onsetMs = candidate.getEpisode().getOnsetMs();
     long sampledMs = fault.findOnsetMs().orElse(onsetMs);
     return onsetMs == Episode.NO_TIME ? sampledMs : Math.min(onsetMs, sampledMs);
@@ -277,7 +289,7 @@ record Assessment(
     if (attribution.isEmpty()) {
       return "too few flows are slow at present to seek their cause";
     }
-    if (!isCovered) {
+    if (!isCovered && !attribution.get().isBlockingSwitch()) {
       return "too many records of the switches below the link are missing";
     }
     if (isDebouncing()) {

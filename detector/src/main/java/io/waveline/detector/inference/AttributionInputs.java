@@ -132,7 +132,8 @@ final class AttributionInputs {
             : evidence.members.stream()
                 .mapToInt(member -> member.flow.record.samplingInterval())
                 .max()
-                .orElse(Integer.MAX_VALUE));
+                .orElse(Integer.MAX_VALUE),
+        hasSpareCapacity ? SwitchEvidence.BUSY_UTILIZATION : Double.POSITIVE_INFINITY);
   }
 
   /** Returns whether the link's exported load is trusted, and no record of it can be missing. */

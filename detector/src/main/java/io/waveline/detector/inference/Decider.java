@@ -77,10 +77,23 @@ record Decider(
 
   private Optional<LocatedConclusion> locateConclusion(
       Assessment assessment, Conclusion conclusion) {
-    return lifecycle.locateConclusion(
-        assessment.evidence(),
-        conclusion,
-        () -> SlowTiers.findSpreadDirections(assessment.candidate(), observation.getTopology()));
+    return lifecycle
+        .locateConclusion(
+            assessment.evidence(),
+            conclusion,
+            () -> SlowTiers.findSpreadDirections(assessment.candidate(), observation.getTopology()))
+        .filter(located -> !isExplainedBySwitch(assessment, located.conclusion()));
+  }
+
+  private boolean isExplainedBySwitch(Assessment assessment, Conclusion conclusion) {
+    return watchlist
+        .advisories
+        .listFailingSwitches(observation.getTopology())
+        .filter(device -> device != conclusion.device())
+        .anyMatch(
+            device ->
+                new FailingSwitch(device, observation)
+                    .explainsConclusion(conclusion, assessment.evidence()));
   }
 
   private Assessment publishConclusion(Assessment assessment, LocatedConclusion located) {

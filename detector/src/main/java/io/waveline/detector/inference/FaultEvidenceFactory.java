@@ -189,6 +189,7 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
             impairment.getValue(Parameter.MS_PER_MEGABYTE),
             impairment.getValue(Parameter.TIMEOUT_RATE),
             fault.getSymptom() == Symptom.LOSS ? QueueLoss.computeHeavyLossEvidence(fault) : 0,
+            isHostLink ? QueueLoss.computeBackoffEvidence(fault) : 0,
             fault.hasDistinctTimeouts()),
         BreadthMeasurement.measureBreadth(fault, isHostLink, candidate.getLocation().cables),
         RoundTripMeasurement.measureRoundTrips(

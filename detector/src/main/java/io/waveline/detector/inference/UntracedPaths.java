@@ -92,7 +92,7 @@ final class UntracedPaths {
                     : IntStream.of(uplink));
   }
 
-  private static IntStream listEgressLinks(int device, Topology topology) {
+  static IntStream listEgressLinks(int device, Topology topology) {
     return IntStream.range(0, topology.getPortCount(device))
         .map(port -> topology.getEgressLink(device, port));
   }

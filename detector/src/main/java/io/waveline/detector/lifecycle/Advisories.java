@@ -17,6 +17,9 @@ import java.util.stream.IntStream;
 public final class Advisories {
   private static final int MAX_ADVISORY_COUNT = 2048;
 
+  /** The links of a switch take turns as the cause, so single windows can lack its proposal. */
+  private static final int RECENT_WINDOW_COUNT = 3;
+
   final List<Advisory> entries = new ArrayList<>();
 
   /** Returns the links whose evidence decides when the open advisories end. */
@@ -25,6 +28,17 @@ public final class Advisories {
         .filter(advisory -> advisory.isOpen)
         .mapToInt(advisory -> topology.findLink(advisory.leadingLinkId))
         .filter(link -> link != Topology.NONE);
+  }
+
+  /** Returns the switches of the pending and open advisories that recent windows have proposed. */
+  public IntStream listFailingSwitches(Topology topology) {
+    return entries.stream()
+        .filter(
+            advisory ->
+                advisory.proposedSubject.cause() == AdvisoryCause.SWITCH
+                    && advisory.wasProposedWithin(RECENT_WINDOW_COUNT))
+        .mapToInt(advisory -> topology.findDevice(advisory.proposedSubject.device()))
+        .filter(device -> device != Topology.NONE && !topology.isHost(device));
   }
 
   /** Returns the links that the open advisories name. */

@@ -21,6 +21,7 @@ enum Doubt {
   TENANT_LIMIT("a limit on some of the host's services could do the same"),
   RECEIVE_QUEUE("one overloaded receive queue of the host could do the same"),
   PAUSED_HOST("the host may be pausing, since too few flows show it running during the outages"),
+  NO_SYMPTOM("the durations of the slow flows show no mechanism of a link"),
   UNSTABLE_FIT("that has not lasted long enough for an alarm");
 
   final String description;

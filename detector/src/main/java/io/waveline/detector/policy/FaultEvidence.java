@@ -108,6 +108,8 @@ public record FaultEvidence(
    * @param msPerMegabyte the inverse of its throughput ceiling, or 0
    * @param timeoutRate the probability of a retransmission timeout for a flow of one packet
    * @param heavyLossEvidence for more timeouts than a loss of about 1% causes
+   * @param backoffEvidence for repeated timeouts in most flows, against a standing queue and a
+   *     fixed wait; 0 with fewer timeouts
    * @param hasDistinctTimeouts whether a minority of the flows of every size waits for a long
    *     timeout
    */
@@ -118,6 +120,7 @@ public record FaultEvidence(
       double msPerMegabyte,
       double timeoutRate,
       double heavyLossEvidence,
+      double backoffEvidence,
       boolean hasDistinctTimeouts) {}
 
   /**

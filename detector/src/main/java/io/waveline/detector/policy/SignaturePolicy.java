@@ -25,6 +25,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   private static final double MIN_CONNECTION_WAIT_MARGIN = 35;
   private static final double MIN_CONNECTION_WAIT_MARGIN_SHARE = 0.1;
+  private static final double FIXED_WAIT_EVIDENCE = -20;
   private static final double OVERWHELMING_EVIDENCE = 40;
 
   /** TCP's window is then 12 packets, with which a few flows cannot keep a link full. */
@@ -107,7 +108,8 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
             List.of(
                 policy.checkUnknownLoad(),
                 policy.findDoubt(signature),
-                policy.checkSampledSpans()));
+                policy.checkSampledSpans(),
+                policy.checkSymptom()));
     return doubt.filter(open -> !open.isWait()).isPresent()
         ? createDecision(evidence, signature, doubt, state.addDoubt())
         : createDecision(evidence, signature, doubt.or(policy::checkRepeatedObservations), state);
@@ -228,6 +230,16 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
         && exceedsTenantLimit(OVERWHELMING_EVIDENCE);
   }
 
+  /**
+   * Loss of over about a fifth leaves hardly any flow undelayed, and any cause that is slow enough
+   * has most of its evidence against a healthy link. The series of timeouts tells it from those.
+   */
+  private boolean hasLastingBackoff() {
+    return flows.impairment().backoffEvidence() >= OVERWHELMING_EVIDENCE
+        && hasOverwhelmingLoss()
+        && state.winCount() >= REPEATED_WIN_COUNT;
+  }
+
   /** The evidence rests on the host's usual rate of flows, which a surge changes. */
   private boolean isHostActive() {
     return flows.hostActivityEvidence()
@@ -250,6 +262,12 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
         !evidence.isHostLink()
             || !flows.isPacketSampled()
             || evidence.load().portState() == PortState.DOWN);
+  }
+
+  /** A packet deficit is a symptom itself, whatever the durations show. */
+  private Optional<Doubt> checkSymptom() {
+    return Doubt.NO_SYMPTOM.keepUnless(
+        evidence.symptom() != Symptom.UNKNOWN || evidence.source() != Source.FLOW_DURATIONS);
   }
 
   private Optional<Doubt> checkUnknownLoad() {
@@ -326,8 +344,12 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
    * little better than the factor does, by a margin that grows with the number of flows.
    */
   private Optional<Doubt> checkHostFactor() {
+    double faultEvidence = flows.impairment().evidence();
     return Doubt.HOST_FACTOR.keepUnless(
-        flows.hostFactor().evidence() <= MAX_FACTOR_EVIDENCE_SHARE * flows.impairment().evidence());
+        flows.hostFactor().evidence()
+            <= (hasLastingBackoff()
+                ? faultEvidence - OVERWHELMING_EVIDENCE
+                : MAX_FACTOR_EVIDENCE_SHARE * faultEvidence));
   }
 
   /**
@@ -346,16 +368,19 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     double minMargin =
         Math.max(
             MIN_CONNECTION_WAIT_MARGIN,
-            MIN_CONNECTION_WAIT_MARGIN_SHARE * flows.impairment().evidence());
+            hasLastingBackoff()
+                ? 0
+                : MIN_CONNECTION_WAIT_MARGIN_SHARE * flows.impairment().evidence());
     return Doubt.CONNECTION_WAIT.keepUnless(
-        flows.margins().getOrDefault(ConnectionOverhead.NAME, minMargin) >= minMargin);
+        flows.margins().getOrDefault(ConnectionOverhead.NAME, minMargin) >= minMargin
+            && flows.impairment().backoffEvidence() > FIXED_WAIT_EVIDENCE);
   }
 
   private Optional<Doubt> checkUndelayedFlows() {
     RoundTrips roundTrips = flows.roundTrips();
+    double minShare = hasHeavyLoss() ? MIN_HEAVY_LOSS_UNDELAYED_SHARE : MIN_UNDELAYED_SHARE;
     return Doubt.HOST_QUEUE.keepUnless(
-        (roundTrips.undelayedShare()
-                    >= (hasHeavyLoss() ? MIN_HEAVY_LOSS_UNDELAYED_SHARE : MIN_UNDELAYED_SHARE)
+        ((roundTrips.undelayedShare() >= minShare || hasLastingBackoff())
                 && roundTrips.undelayedCount() >= MIN_UNDELAYED_COUNT)
             || hasLastedWithoutSmallFlows());
   }
@@ -404,14 +429,22 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   private Optional<Doubt> checkBreadth() {
     return Doubt.TENANT_LIMIT
-        .keepUnless(
-            exceedsTenantLimit(MIN_OTHER_SERVICE_EVIDENCE)
-                && flows.breadth().serviceEvidences().stream()
-                    .allMatch(service -> service > SPARED_SERVICE_EVIDENCE))
+        .keepUnless(exceedsTenantLimit(MIN_OTHER_SERVICE_EVIDENCE) && !hasSparedService())
         .or(
             () ->
                 Doubt.RECEIVE_QUEUE.keepUnless(
                     flows.impairment().affectedShare() > MAX_RECEIVE_QUEUE_SHARE));
+  }
+
+  /**
+   * A service without new flows has only the slices of a few long connections. Those can exceed the
+   * ceiling that heavy loss gives the others, and oppose it again with every slice.
+   */
+  private boolean hasSparedService() {
+    Breadth breadth = flows.breadth();
+    return IntStream.range(0, breadth.serviceEvidences().size())
+        .filter(index -> breadth.serviceShares().get(index) > 0 || !hasOverwhelmingLoss())
+        .anyMatch(index -> breadth.serviceEvidences().get(index) <= SPARED_SERVICE_EVIDENCE);
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.detector.attribution.TestLink.Flow;
 import io.waveline.detector.attribution.causes.AttributionInput.SiblingGroup;
+import io.waveline.detector.attribution.causes.Cause;
 import io.waveline.detector.attribution.causes.CollidingFlows;
 import io.waveline.detector.attribution.causes.Congestion;
 import io.waveline.detector.attribution.causes.LinkFault;
@@ -17,6 +18,25 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CoreLinkCausesTest {
   private final TestLink link = createCoreLink();
+
+  @Test
+  void blamesNoLoadThatPortCountersRuleOut() {
+    link.isHostLink = false;
+    link.samplingInterval = 1;
+    link.downwardUtilization = 0.4;
+    link.impairFlows(flow -> !flow.isUpward, flow -> flow.addLatency(4));
+    assertThat(link.attributeCause().hasObjection(Cause.Category.CONGESTION)).isTrue();
+    link.maxUtilization = 0.6;
+    assertThat(link.attributeCause().isLinkFault()).isTrue();
+  }
+
+  @Test
+  void findsNoFaultInASampleWhoseFlowsOtherCausesExplain() {
+    link.isHostLink = false;
+    link.samplingInterval = 1;
+    link.impairFlows(flow -> flow.isExported = false);
+    assertThat(link.attributeCause().isLinkFault()).isFalse();
+  }
 
   @Test
   void findsLatencyOnOnePortOfOneLink() {

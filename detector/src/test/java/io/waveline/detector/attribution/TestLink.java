@@ -52,6 +52,7 @@ final class TestLink {
   double usualUtilization = 0.05;
   double downwardUtilization = 0.05;
   double downwardArrivalRatio = 1;
+  double maxUtilization = Double.POSITIVE_INFINITY;
   AttributionInput.Counts counts = new AttributionInput.Counts(100, 100, 100, 100, 12_000, 0.5, 0);
   List<SiblingGroup> siblings = List.of();
   Optional<NearbyQueue> nearbyQueue = Optional.empty();
@@ -199,7 +200,8 @@ final class TestLink {
             sliceLatencyMs,
             isLoadComplete,
             queueDepths,
-            samplingInterval),
+            samplingInterval,
+            maxUtilization),
         siblings,
         nearbyQueue,
         hasHealthyParallelLinks && siblings.isEmpty());

@@ -7,6 +7,7 @@ import io.waveline.detector.attribution.causes.ConnectionOverhead;
 import io.waveline.detector.policy.FaultEvidence.PortState;
 import io.waveline.detector.policy.FaultEvidence.Source;
 import io.waveline.window.verdict.Symptom;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,9 @@ class SignaturePolicyTest {
   private double affectedShare = 1;
   private double delayMs = 2;
   private double heavyLossEvidence;
+  private double backoffEvidence;
   private double directionEvidence;
+  private boolean hasNewFlowsOnLastService = true;
   private List<Double> serviceEvidences = List.of(90.0, 80.0, 70.0, 20.0, 10.0);
   private double undelayedShare = 0.7;
   private double windowMegabytes = 1;
@@ -248,6 +251,50 @@ class SignaturePolicyTest {
   }
 
   @Test
+  void needsFourWinsWithBackoffForLossThatLeavesFewFlowsUndelayed() {
+    setHostLoss();
+    heavyLossEvidence = 500;
+    serviceEvidences = List.of(600.0, 600.0, 600.0, 600.0);
+    faultEvidence = 2400;
+    factorEvidence = 2200;
+    undelayedShare = 0.07;
+    margins = Map.of(ConnectionOverhead.NAME, 100.0);
+    backoffEvidence = 20;
+    assertThat(findAlarmWindow()).isEmpty();
+    backoffEvidence = 60;
+    assertThat(findAlarmWindow()).hasValue(4);
+    undelayedShare = 0;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void raisesNoAlarmIfOneFixedWaitFitsBetterThanRepeatedTimeouts() {
+    setHostLoss();
+    backoffEvidence = -50;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void takesNoServiceWithOnlyLongConnectionsAsSparedByHeavyLoss() {
+    setHostLoss();
+    heavyLossEvidence = 300;
+    serviceEvidences = List.of(1500.0, 500.0, 250.0, 150.0, -60.0);
+    assertThat(findAlarmWindow()).isEmpty();
+    hasNewFlowsOnLastService = false;
+    assertThat(findAlarmWindow()).isPresent();
+    heavyLossEvidence = 20;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void raisesNoAlarmFromDurationsWithoutASymptom() {
+    samplingInterval = 1;
+    assertThat(findAlarmWindow()).isPresent();
+    symptom = Symptom.UNKNOWN;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
   void raisesNoAlarmForLossThatDelaysEveryFlow() {
     setHostLoss();
     undelayedShare = 0.02;
@@ -384,6 +431,10 @@ class SignaturePolicyTest {
 
   private FaultEvidence createEvidence(int window) {
     int serviceCount = serviceEvidences.size();
+    List<Double> shares = new ArrayList<>(Collections.nCopies(serviceCount, 1.0 / serviceCount));
+    if (!hasNewFlowsOnLastService) {
+      shares.set(serviceCount - 1, 0.0);
+    }
     return new FaultEvidence(
         "L1",
         ONSET_MS + window * Windows.LENGTH_MS,
@@ -412,11 +463,9 @@ class SignaturePolicyTest {
                 msPerMegabyte,
                 timeoutRate,
                 heavyLossEvidence,
+                backoffEvidence,
                 hasDistinctTimeouts),
-            new FaultEvidence.Breadth(
-                directionEvidence,
-                serviceEvidences,
-                Collections.nCopies(serviceCount, 1.0 / serviceCount)),
+            new FaultEvidence.Breadth(directionEvidence, serviceEvidences, shares),
             new FaultEvidence.RoundTrips(
                 100, (int) (100 * undelayedShare), undelayedShare, windowMegabytes),
             new FaultEvidence.Queues(queueWeight, similarQueueWeight),

@@ -56,13 +56,15 @@ public record AttributionInput(
    * @param isComplete false if nearby records are missing, or their sampling interval is in doubt
    * @param samplingInterval the largest one of the slow flows in this window, or 1 if port counters
    *     show that no unsampled flows fill the link
+   * @param maxUtilization the bound that port counters give for both directions, or infinity
    */
   public record Load(
       List<Direction> directions,
       long sliceLatencyMs,
       boolean isComplete,
       QueueDepths queueDepths,
-      int samplingInterval) {}
+      int samplingInterval,
+      double maxUtilization) {}
 
   /**
    * The load of one direction.
@@ -123,7 +125,8 @@ public record AttributionInput(
             load.sliceLatencyMs,
             load.isComplete,
             load.queueDepths,
-            load.samplingInterval),
+            load.samplingInterval,
+            load.maxUtilization),
         siblings,
         nearbyQueue,
         hasHealthyParallelLinks);

@@ -110,6 +110,7 @@ public final class Congestion implements Cause {
       double impairmentEvidence =
           LOAD_FACTORS.stream()
               .filter(factor -> factor * meanShare < 2)
+              .filter(factor -> factor == 1 || mayHaveLoad(input, fault, busier, factor))
               .mapToDouble(
                   factor ->
                       PathImpairments.compareWithQueue(
@@ -154,6 +155,18 @@ public final class Congestion implements Cause {
             evidence,
             meanShare >= NOTABLE_SHARE ? Category.CONGESTION : Category.UNSPECIFIC,
             describeLoad(input, fault, busier)));
+  }
+
+  /**
+   * Returns whether port counters allow {@code factor} times the exported rise of the load. Bursts
+   * into a host or of a surge need no mean load.
+   */
+  private static boolean mayHaveLoad(
+      AttributionInput input, LinkFault fault, Direction direction, double factor) {
+    double rise = estimateUtilization(input, fault, direction) - direction.usualUtilization();
+    return input.isHostLink()
+        || direction.hasArrivalSurge()
+        || direction.usualUtilization() + factor * rise <= input.load().maxUtilization();
   }
 
   /**

@@ -49,6 +49,10 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
     return PathImpairments.hasDistinctTimeouts(fit.impairment());
   }
 
+  public boolean hasTimeoutsInMostFlows() {
+    return PathImpairments.exceedsQueueTimeouts(fit.impairment());
+  }
+
   /** Returns the evidence for a host that multiplies all durations, against a healthy link. */
   public double computeFactorEvidence() {
     return ScaledDurations.computeFactorEvidence(flows);
@@ -156,8 +160,7 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
               ? "packets are lost: the longer the path of a flow, the lower its throughput"
               : "packets are lost: about %s of the small flows wait for a retransmission timeout%s"
                   .formatted(
-                      NumberFormatter.formatPercent(
-                          impairment.getValue(TIMEOUT_RATE) * impairment.getValue(SHARE)),
+                      NumberFormatter.formatPercent(computeTimeoutShare(impairment)),
                       impairment.getValue(MS_PER_MEGABYTE) > 0
                           ? ", and large flows are slowed"
                           : "");
@@ -169,5 +172,10 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
       case BLACKHOLE -> subject + " get no answer";
       case UNKNOWN -> "far more flows are slow than usual";
     };
+  }
+
+  /** Returns the share of the flows of one packet that have at least one timeout. */
+  private static double computeTimeoutShare(Impairment impairment) {
+    return -StrictMath.expm1(-impairment.getValue(TIMEOUT_RATE)) * impairment.getValue(SHARE);
   }
 }

@@ -94,12 +94,7 @@ final class PathImpairments {
    * The impairments of a full queue. A share of the flows may meet it, if it fills in short bursts.
    */
   static final Mechanism QUEUE =
-      ALL.withPrior(
-          impairment ->
-              impairment.getValue(TIMEOUT_RATE) > MAX_QUEUE_TIMEOUT_RATE
-                      && impairment.getValue(TIMEOUT_MS) > MIN_DISTINCT_TIMEOUT_MS
-                  ? Double.NEGATIVE_INFINITY
-                  : 0);
+      ALL.withPrior(impairment -> exceedsQueueTimeouts(impairment) ? Double.NEGATIVE_INFINITY : 0);
 
   /** The search in the whole family starts from the best fit of each of these parts. */
   private static final List<Mechanism> STARTS =
@@ -137,9 +132,22 @@ final class PathImpairments {
               .withOptional(REQUEST_ROUNDS)
               .withOptional(MS_PER_MEGABYTE));
 
+  /** One long timeout or delay can take the place of a series of the usual timeouts. */
+  private static final Mechanism BACKOFF_START =
+      ANY_DIRECTION
+          .withRange(TIMEOUT_MS, DEFAULT_TIMEOUT_MS, DEFAULT_TIMEOUT_MS)
+          .withRange(TIMEOUT_RATE, MAX_QUEUE_TIMEOUT_RATE, Double.MAX_VALUE)
+          .withRequired(TIMEOUT_GROWTH);
+
   private static final int REFINED_START_COUNT = 3;
 
   private PathImpairments() {}
+
+  /** Returns whether most small flows wait for a long timeout, which no queue causes. */
+  static boolean exceedsQueueTimeouts(Impairment impairment) {
+    return impairment.getValue(TIMEOUT_RATE) > MAX_QUEUE_TIMEOUT_RATE
+        && impairment.getValue(TIMEOUT_MS) > MIN_DISTINCT_TIMEOUT_MS;
+  }
 
   private static double computeLogWeight(Impairment impairment) {
     if (impairment.getValue(TIMEOUT_GROWTH) >= 0.5
@@ -148,6 +156,10 @@ final class PathImpairments {
     }
     if (impairment.hasTimeoutCeiling()
         && impairment.getCeilingMsPerMegabyte() > impairment.getValue(MS_PER_MEGABYTE)) {
+      return Double.NEGATIVE_INFINITY;
+    }
+    // Loss that times out most flows also times out their retransmissions.
+    if (exceedsQueueTimeouts(impairment) && impairment.getValue(Parameter.SINGLE_TIMEOUT) > 0) {
       return Double.NEGATIVE_INFINITY;
     }
     // Loss that times out most flows of one packet cannot let a megabyte pass without a timeout.
@@ -172,13 +184,21 @@ final class PathImpairments {
   }
 
   private static Fit fitUniformImpairment(FlowSelection flows) {
-    Fit best =
+    Fit usual =
         Fit.selectBest(
             STARTS.stream()
                 .map(flows::fitMechanism)
                 .sorted(Comparator.comparingDouble(Fit::computeLogPosterior).reversed())
                 .limit(REFINED_START_COUNT)
                 .map(start -> flows.refineFit(UNIFORM, start, Parameter.ROUNDS_PER_MEGABYTE)));
+    boolean mayBeBackoff =
+        exceedsQueueTimeouts(usual.impairment())
+            || usual.impairment().getValue(DELAY_MS) > MIN_DISTINCT_TIMEOUT_MS;
+    Fit best =
+        mayBeBackoff
+            ? Fit.selectBest(
+                Stream.of(usual, flows.refineFit(UNIFORM, flows.fitMechanism(BACKOFF_START))))
+            : usual;
     if (best.impairment().getValue(DELAY_MS) < MIN_NOTABLE_DELAY_MS) {
       return best;
     }
@@ -278,7 +298,9 @@ final class PathImpairments {
     if (Latency.containsImpairment(impairment)) {
       return Symptom.LATENCY;
     }
-    return computeTimeoutExcess(impairment) > 1 || SquareRootLaw.containsImpairment(impairment)
+    return exceedsQueueTimeouts(impairment)
+            || computeTimeoutExcess(impairment) > 1
+            || SquareRootLaw.containsImpairment(impairment)
         ? Symptom.LOSS
         : Symptom.REDUCED_RATE;
   }

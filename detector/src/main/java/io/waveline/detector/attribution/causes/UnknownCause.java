@@ -3,7 +3,9 @@ package io.waveline.detector.attribution.causes;
 import io.waveline.detector.attribution.model.Mechanism;
 import io.waveline.detector.attribution.model.Parameter;
 import io.waveline.detector.attribution.model.Scope;
+import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.detector.scoring.FastLog;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -44,8 +46,11 @@ public final class UnknownCause implements Cause {
                 .formatted(isRuledOut(evidence) ? "match" : "do not match")));
   }
 
+  /** A sample is empty if other causes explain all its flows, which is no uncertainty. */
   private static boolean canShowMechanism(LinkFault fault) {
-    return fault.flows().listFlows().stream()
-        .anyMatch(flow -> !flow.hasCoarseDuration() && flow.crossingProbability() == 1);
+    List<LinkFlow> flows = fault.flows().listFlows();
+    return flows.isEmpty()
+        || flows.stream()
+            .anyMatch(flow -> !flow.hasCoarseDuration() && flow.crossingProbability() == 1);
   }
 }

@@ -157,17 +157,21 @@ final class ImpairedDurations {
   private void applyTimeouts(Impairment impairment, float[][] column) {
     float timeoutMs = (float) impairment.getValue(Parameter.TIMEOUT_MS);
     boolean isRepeated = impairment.getIndex(Parameter.SINGLE_TIMEOUT) == 0;
+    float backoffShare = TimeoutColumns.computeBackoffShare(impairment);
     Impairment projected = TIMEOUT_PROJECTION.apply(impairment).withScope(impairment.scope());
     if (!projected.equals(timeoutImpairment)) {
       timeoutImpairment = projected;
       computeTimeoutCounts(impairment, timeoutShares);
       convertTimeoutCounts(timeoutMs);
       if (isRepeated) {
-        computeRepeatedTimeouts(timeouts.getTimedOut(timeoutMs));
+        // The count of further timeouts already includes those of a frequent backoff.
+        computeRepeatedTimeouts(
+            timeouts.getTimedOut(timeoutMs, TimeoutColumns.MIN_BACKOFF_SHARE), backoffShare);
       }
     }
-    float[][] timedOut = isRepeated ? repeatedTimedOut : timeouts.getTimedOut(timeoutMs);
-    float[][] handshakeTimedOut = timeouts.getHandshakeTimedOut();
+    float[][] timedOut =
+        isRepeated ? repeatedTimedOut : timeouts.getTimedOut(timeoutMs, backoffShare);
+    float[][] handshakeTimedOut = timeouts.getHandshakeTimedOut(backoffShare);
     float handshakeRate = HANDSHAKE_SHARE * (float) impairment.getValue(Parameter.TIMEOUT_RATE);
     for (int point = 0; point < result.length; point++) {
       mixSlower(column[point], timedOut[point], timeoutShares, 1, result[point]);
@@ -215,12 +219,12 @@ final class ImpairedDurations {
     }
   }
 
-  private void computeRepeatedTimeouts(float[][] timedOut) {
+  private void computeRepeatedTimeouts(float[][] timedOut, float backoffShare) {
     Vectors.markAbove(timeoutShares, MAX_SINGLE_TIMEOUT_SHARE, repeatedMask);
     for (int point = 0; point < timedOut.length; point++) {
       float[] single = timedOut[point];
       float[] shares = repeatedTimedOut[point];
-      timeouts.computeSharesAfterWait(point, waitsMs, shares);
+      timeouts.computeSharesAfterWait(point, waitsMs, backoffShare, shares);
       for (int flow = 0; flow < shares.length; flow++) {
         shares[flow] =
             single[flow] + repeatedMask[flow] * timeoutShares[flow] * (shares[flow] - single[flow]);

@@ -22,8 +22,16 @@ final class TimeoutColumns {
   private static final UnaryOperator<Impairment> SERIES_PROJECTION =
       Impairment.createProjection(TIMEOUT_MS, Parameter.TIMEOUT_RATE, Parameter.MS_PER_MEGABYTE);
 
+  /** Loss comes in bursts, so this share of the retransmissions is lost at any rate. */
+  static final float MIN_BACKOFF_SHARE = 0.15f;
+
+  /** Many shorter timeouts only stand for the spread of a ceiling or a delay. */
+  private static final double MIN_BACKOFF_TIMEOUT_MS = 100;
+
+  private record Timeout(float durationMs, float backoffShare) {}
+
   private final DurationColumns columns;
-  private final Map<Float, float[][]> timedOutColumns = new HashMap<>();
+  private final Map<Timeout, float[][]> timedOutColumns = new HashMap<>();
   private final Map<Float, float[][]> retriedColumns = new HashMap<>();
   private final Map<Float, float[][]> waitColumns = new HashMap<>();
   private final Map<Impairment, float[][]> seriesColumns = new HashMap<>();
@@ -69,29 +77,55 @@ final class TimeoutColumns {
     return columns.flows[flow].hasTrait(LinkFlow.NEW_CONNECTION) ? 0.9f : 0.5f;
   }
 
+  /**
+   * Returns the probability that a retransmission or its ACK is lost too, which doubles the
+   * timeout. That exchange has about half of the packets of the smallest connection.
+   */
+  static float computeBackoffShare(Impairment impairment) {
+    if (impairment.getValue(TIMEOUT_MS) < MIN_BACKOFF_TIMEOUT_MS) {
+      return MIN_BACKOFF_SHARE;
+    }
+    float timeoutCount = (float) impairment.getValue(Parameter.TIMEOUT_RATE) / 2;
+    return Math.max(MIN_BACKOFF_SHARE, 1 - computeExp(-timeoutCount));
+  }
+
   /** Returns the durations of flows that lose a packet of their handshake. */
-  float[][] getHandshakeTimedOut() {
-    return getTimedOut(HANDSHAKE_TIMEOUT_MS);
+  float[][] getHandshakeTimedOut(float backoffShare) {
+    return getTimedOut(HANDSHAKE_TIMEOUT_MS, backoffShare);
   }
 
   /** Returns the durations of flows that wait for a retransmission timeout. */
-  float[][] getTimedOut(float timeoutMs) {
-    return timedOutColumns.computeIfAbsent(timeoutMs, this::createTimedOut);
+  float[][] getTimedOut(float timeoutMs, float backoffShare) {
+    return timedOutColumns.computeIfAbsent(
+        new Timeout(timeoutMs, backoffShare), this::createTimedOut);
   }
 
-  /** A second timeout in a row is twice as long. */
-  private float[][] createTimedOut(float timeoutMs) {
+  /** A second timeout in a row is twice as long. Further ones are spread around those two. */
+  private float[][] createTimedOut(Timeout timeout) {
     float[][] column = columns.allocateColumn();
     columns.addSumShares(
-        columns.fillVector(timeoutMs), Spread.NARROW, columns.fillVector(0.85f), column);
+        columns.fillVector(timeout.durationMs),
+        Spread.NARROW,
+        columns.fillVector(1 - timeout.backoffShare),
+        column);
+    float spreadShare = Math.max(MIN_BACKOFF_SHARE, timeout.backoffShare * timeout.backoffShare);
+    float[] twoTimeoutsMs = columns.fillVector(3 * timeout.durationMs);
     columns.addSumShares(
-        columns.fillVector(3 * timeoutMs), Spread.WIDE, columns.fillVector(0.15f), column);
+        twoTimeoutsMs,
+        Spread.NARROW,
+        columns.fillVector(timeout.backoffShare - spreadShare),
+        column);
+    columns.addSumShares(twoTimeoutsMs, Spread.WIDE, columns.fillVector(spreadShare), column);
     return column;
   }
 
-  /** Computes the probabilities that waits of about {@code waitsMs} have ended at {@code point}. */
-  void computeSharesAfterWait(int point, float[] waitsMs, float[] shares) {
-    Spread.MEDIUM.computeShares(columns.pointsMs[point], waitsMs, shares);
+  /**
+   * Computes the probabilities that waits of about {@code waitsMs} have ended at {@code point}.
+   * Frequent backoff widens their spread.
+   */
+  void computeSharesAfterWait(int point, float[] waitsMs, float backoffShare, float[] shares) {
+    Spread spread = backoffShare > MIN_BACKOFF_SHARE ? Spread.WIDE : Spread.MEDIUM;
+    spread.computeShares(columns.pointsMs[point], waitsMs, shares);
     for (int flow : columns.packetSampledFlows) {
       shares[flow] =
           columns

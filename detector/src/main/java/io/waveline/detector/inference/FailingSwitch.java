@@ -1,0 +1,136 @@
+package io.waveline.detector.inference;
+
+import io.waveline.detector.conclusion.Conclusion;
+import io.waveline.detector.localization.WindowEvidence;
+import io.waveline.detector.localization.WindowEvidence.Member;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.rounds.LinkRows;
+import io.waveline.detector.rounds.OutlierFlow;
+import io.waveline.detector.scoring.FastLog;
+import io.waveline.detector.scoring.Severity;
+import io.waveline.fabric.Topology;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+/**
+ * A switch whose advisory recent windows have supported. Localization fits its links one at a time,
+ * which leaves some of its slow flows to other links on their paths. Those need evidence of their
+ * own: slow flows that avoid the switch, or a higher rate than the switch has.
+ */
+final class FailingSwitch {
+  /** The probability of the switch on a flow's paths from which it explains the flow. */
+  private static final double MIN_CROSSING_PROBABILITY = 0.5;
+
+  /** A link is explained if at most this share of its excess outliers avoids the switch. */
+  private static final double MAX_AVOIDING_SHARE = 0.1;
+
+  /** The links of one failing switch differ by up to this factor in their outlier rates. */
+  private static final double MAX_RATE_RATIO = 1.5;
+
+  private static final double MIN_RATE_EVIDENCE = 3;
+
+  private final int device;
+  private final Observation observation;
+  private final Topology topology;
+  private final BitSet neighbors = new BitSet();
+
+  FailingSwitch(int device, Observation observation) {
+    this.device = device;
+    this.observation = observation;
+    topology = observation.getTopology();
+    UntracedPaths.listEgressLinks(device, topology)
+        .map(topology::getTargetDevice)
+        .forEach(neighbors::set);
+  }
+
+  /** Returns whether {@code conclusion} rests only on slow flows that this switch accounts for. */
+  boolean explainsConclusion(Conclusion conclusion, WindowEvidence evidence) {
+    // Of two switches with the same slow flows, one must keep its advisory.
+    boolean isSlower =
+        conclusion.kind() != Conclusion.Kind.SWITCH
+            || computeRate(device, Topology.NONE) > computeRate(conclusion.device(), Topology.NONE);
+    return isSlower
+        && conclusion.measurement().isEmpty()
+        && carriesSlowFlows(evidence)
+        && !hasHigherRate(evidence.link);
+  }
+
+  private boolean carriesSlowFlows(WindowEvidence evidence) {
+    double crossingCount = 0;
+    double avoidingCount = 0;
+    for (Member member : evidence.members) {
+      if (member.channel < 2 && member.flow.record.getBand() > Severity.MILD) {
+        double count = member.weight * evidence.getScale(member);
+        if (isOnPaths(member.flow.record)) {
+          crossingCount += count;
+        } else {
+          avoidingCount += count;
+        }
+      }
+    }
+    double expectedCount =
+        countFlows(IntStream.of(evidence.link))
+            * IntStream.range(Severity.MEDIUM, Severity.BAND_COUNT)
+                .mapToDouble(band -> observation.model().getBandRate(evidence.link, band))
+                .reduce(0, Double::sum);
+    return avoidingCount < crossingCount
+        && avoidingCount <= expectedCount + MAX_AVOIDING_SHARE * (crossingCount + avoidingCount);
+  }
+
+  /** The replies of a host with several links have no hop on those links. */
+  private boolean isOnPaths(OutlierFlow record) {
+    double[] probabilities = new double[2];
+    for (int index = 0; index < record.hops().length; index++) {
+      int hop = record.hops()[index];
+      if (topology.getTargetDevice(2 * (hop >> 2) + (hop & 1)) == device) {
+        probabilities[(hop >> 1) & 1] += (double) record.weights()[index] / LinkRows.FULL_WEIGHT;
+      }
+    }
+    return neighbors.get(record.sourceHost())
+        || neighbors.get(record.destinationHost())
+        || 1 - (1 - probabilities[0]) * (1 - probabilities[1]) >= MIN_CROSSING_PROBABILITY;
+  }
+
+  private boolean hasHigherRate(int link) {
+    return FastLog.computeExcessEvidence(
+            countOutliers(IntStream.of(link)),
+            MAX_RATE_RATIO * computeRate(device, link) * countFlows(IntStream.of(link)))
+        >= MIN_RATE_EVIDENCE;
+  }
+
+  /** Returns the outlier rate on the links of {@code switchDevice} besides {@code excludedLink}. */
+  private double computeRate(int switchDevice, int excludedLink) {
+    int[] links =
+        UntracedPaths.listEgressLinks(switchDevice, topology)
+            .map(directedLink -> directedLink >> 1)
+            .filter(link -> link != excludedLink)
+            .toArray();
+    return countOutliers(IntStream.of(links)) / Math.max(1, countFlows(IntStream.of(links)));
+  }
+
+  /** Returns the medium and deeper outliers whose data crosses {@code links}. */
+  private double countOutliers(IntStream links) {
+    LinkCounts counts = observation.counts();
+    return links
+        .mapToDouble(
+            link ->
+                IntStream.range(Severity.MEDIUM, Severity.BAND_COUNT)
+                    .mapToDouble(
+                        band ->
+                            counts.getOutlierCount(link, 0, band)
+                                + counts.getOutlierCount(link, 1, band))
+                    .reduce(0, Double::sum))
+        .reduce(0, Double::sum);
+  }
+
+  private double countFlows(IntStream links) {
+    LinkCounts counts = observation.counts();
+    return links
+        .mapToDouble(
+            link ->
+                counts.getExposure(link, 0, Severity.STALLED)
+                    + counts.getExposure(link, 1, Severity.STALLED))
+        .reduce(0, Double::sum);
+  }
+}

@@ -1,0 +1,133 @@
+package io.waveline.detector.inference;
+
+import io.waveline.detector.attribution.Attribution;
+import io.waveline.detector.attribution.causes.LinkFault;
+import io.waveline.detector.candidate.Siblings;
+import io.waveline.detector.conclusion.Conclusion;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.scoring.Severity;
+import io.waveline.fabric.Topology;
+import io.waveline.window.verdict.Symptom;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Finds a switch that has stopped forwarding from the counts of its links. Where replies take
+ * unknown paths, one of those links can explain the blocked flows of all others, which then vote as
+ * healthy siblings.
+ */
+final class StoppedSwitches {
+  /** Flows that only send their replies through a stopped switch stall less often than this. */
+  private static final double MIN_STALLED_SHARE = 0.8;
+
+  private static final double STANDARD_ERROR_COUNT = 2;
+  private static final int MIN_FLOW_COUNT = 10;
+
+  /** Every flow of a switch with two links crosses both. */
+  private static final int MIN_LINK_COUNT = 3;
+
+  /**
+   * The flows whose data crosses one or several links.
+   *
+   * @param certainCount those that no opaque hash may have sent over another link
+   */
+  private record LinkFlows(double flowCount, double stalledCount, double certainCount) {
+    LinkFlows addFlows(LinkFlows other) {
+      return new LinkFlows(
+          flowCount + other.flowCount,
+          stalledCount + other.stalledCount,
+          certainCount + other.certainCount);
+    }
+
+    boolean isBlocked() {
+      return flowCount >= MIN_FLOW_COUNT
+          && Math.min(stalledCount, certainCount) >= MIN_STALLED_SHARE * flowCount;
+    }
+
+    boolean passesFlows() {
+      double expectedCount = (1 - MIN_STALLED_SHARE) * flowCount;
+      return flowCount - stalledCount
+          > 1 + expectedCount + STANDARD_ERROR_COUNT * Math.sqrt(expectedCount);
+    }
+  }
+
+  private StoppedSwitches() {}
+
+  /** Returns the conclusion that replaces any other, if a switch of the link has stopped. */
+  static Optional<Conclusion> reviseConclusion(Assessment assessment, Observation observation) {
+    Topology topology = observation.getTopology();
+    int link = assessment.candidate().getLink();
+    Optional<LinkFault> fault =
+        assessment.attribution().map(Attribution::fault).filter(LinkFault::blocksFlows);
+    if (fault.isEmpty() || assessment.createConclusion().kind() == Conclusion.Kind.SWITCH) {
+      return Optional.empty();
+    }
+    return IntStream.range(0, 2)
+        .map(end -> Siblings.getEndDevice(topology, link, end))
+        .filter(device -> !topology.isHost(device) && isStopped(device, observation))
+        .mapToObj(
+            device ->
+                new Conclusion(
+                    Conclusion.Kind.SWITCH,
+                    Symptom.BLACKHOLE,
+                    assessment.findOnsetMs(fault.get()),
+                    device,
+                    "could be a whole switch: flows stall on every link of "
+                        + topology.getDeviceName(device)))
+        .findFirst();
+  }
+
+  private static boolean isStopped(int device, Observation observation) {
+    Topology topology = observation.getTopology();
+    Map<Integer, List<LinkFlows>> linksByTier = new TreeMap<>();
+    for (int port = 0; port < topology.getPortCount(device); port++) {
+      int egressLink = topology.getEgressLink(device, port);
+      LinkFlows flows = countFlows(egressLink >> 1, observation.counts());
+      if (flows.passesFlows()) {
+        return false;
+      }
+      if (flows.flowCount > 0) {
+        linksByTier
+            .computeIfAbsent(
+                topology.getTier(topology.getTargetDevice(egressLink)), _ -> new ArrayList<>())
+            .add(flows);
+      }
+    }
+    return linksByTier.values().stream().mapToInt(List::size).sum() >= MIN_LINK_COUNT
+        && linksByTier.values().stream().allMatch(StoppedSwitches::areOtherLinksBlocked);
+  }
+
+  /** The link with most stalled flows may alone block those of the switch's other tier. */
+  private static boolean areOtherLinksBlocked(List<LinkFlows> tier) {
+    return tier.stream()
+        .sorted(Comparator.comparingDouble(LinkFlows::stalledCount).reversed())
+        .skip(1)
+        .reduce(LinkFlows::addFlows)
+        .filter(LinkFlows::isBlocked)
+        .isPresent();
+  }
+
+  private static LinkFlows countFlows(int link, LinkCounts counts) {
+    LinkFlows flows = new LinkFlows(0, 0, 0);
+    for (int direction = 0; direction < 2; direction++) {
+      double unansweredCount = counts.getOutlierCount(link, direction, Severity.STALLED);
+      // Other records without a score show nothing about the link.
+      double flowCount = unansweredCount + counts.getExposure(link, direction, Severity.SEVERE);
+      flows =
+          flows.addFlows(
+              new LinkFlows(
+                  flowCount,
+                  unansweredCount
+                      + counts.getOutlierCount(link, direction, Severity.SEVERE)
+                      + counts.getOutlierCount(link, direction, Severity.MEDIUM),
+                  flowCount / counts.getMultiplicity(link, direction)));
+    }
+    return flows;
+  }
+}

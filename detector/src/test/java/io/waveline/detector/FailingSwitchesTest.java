@@ -1,0 +1,132 @@
+package io.waveline.detector;
+
+import static io.waveline.detector.TestFabric.HEALTHY;
+import static io.waveline.detector.TestFabric.HOSTS_PER_RACK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.detector.TestFabric.Flow;
+import io.waveline.window.verdict.Verdict;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A switch whose fault reaches a large share of the fabric's flows gets the only advisory. */
+@Tag("integration")
+class FailingSwitchesTest {
+  private static final int FAULT_WINDOW_COUNT = 20;
+
+  private final TestFabric fabric = new TestFabric();
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.15, 0.3})
+  void namesOnlyTheLossySpineOfTwo(double timeoutShare) {
+    useTwoSpines();
+    runWindows(FAULT_WINDOW_COUNT, addTimeouts(timeoutShare));
+    assertThat(listAdvisories(fabric.verdicts)).containsExactly("SWITCH spine1");
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+  }
+
+  @Test
+  void raisesNoAlarmOnTheLinksOfASpineThatStopsForwarding() {
+    useTwoSpines();
+    runWindows(FAULT_WINDOW_COUNT, flow -> flow.isStalled = crossesSpine(flow, 1));
+    assertThat(listAdvisories(fabric.verdicts)).containsExactly("SWITCH spine1");
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+  }
+
+  @Test
+  void raisesTheAlarmOfAnotherFaultWhileASpineIsLossy() {
+    String uplink = TestFabric.getUplinkId(2, 0);
+    useTwoSpines();
+    runWindows(8, addTimeouts(0.15));
+    runWindows(12, addTimeouts(0.15).andThen(flow -> flow.isStalled = flow.crosses(uplink)));
+    assertThat(listAdvisories(fabric.verdicts)).contains("SWITCH spine1");
+    assertThat(fabric.listAlarmChanges()).containsExactly(uplink + " raised");
+  }
+
+  @Test
+  void namesNothingIfBothSpinesHaveTheSameTimeouts() {
+    useTwoSpines();
+    runWindows(
+        FAULT_WINDOW_COUNT, flow -> flow.durationMs += fabric.random.nextDouble() < 0.15 ? 200 : 0);
+    assertThat(listAdvisories(fabric.verdicts)).isEmpty();
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+  }
+
+  @Test
+  void namesARackWhoseHostLinksAreAllDead() {
+    fabric.runWindows(12, HEALTHY).isGenerated = flow -> flow.source / HOSTS_PER_RACK != 2;
+    fabric.runWindows(
+        FAULT_WINDOW_COUNT, flow -> flow.isStalled = flow.destination / HOSTS_PER_RACK == 2);
+    assertThat(listAdvisories(fabric.verdicts)).containsExactly("SWITCH rack2");
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+  }
+
+  @Test
+  void namesADeadRackSwitchThatExportsNothing() {
+    fabric.runWindows(12, HEALTHY).silentRack = 2;
+    fabric.runWindows(
+        FAULT_WINDOW_COUNT, flow -> flow.isStalled = flow.destination / HOSTS_PER_RACK == 2);
+    assertThat(listAdvisories(fabric.verdicts)).containsExactly("SWITCH rack2");
+  }
+
+  @Test
+  void namesNoRackSwitchThatOnlyStopsExporting() {
+    fabric.runWindows(12, HEALTHY).silentRack = 2;
+    assertThat(listAdvisories(fabric.runWindows(FAULT_WINDOW_COUNT, HEALTHY).verdicts)).isEmpty();
+  }
+
+  @Test
+  void namesTheDeadSwitchOfAPairAndNotItsPartner() {
+    RedundantFabric paired = new RedundantFabric(2).runWindows(12, RedundantFabric.HEALTHY);
+    paired.runWindows(
+        FAULT_WINDOW_COUNT,
+        flow -> {
+          flow.isStalled = crossesFirstLeaf(flow.data) || crossesFirstLeaf(flow.acks);
+          flow.isExported = flow.data.hops().getFirst().leaf() != 0;
+        });
+    assertThat(listAdvisories(paired.verdicts)).containsExactly("SWITCH t0");
+    assertThat(paired.listAlarmChanges()).isEmpty();
+  }
+
+  private void useTwoSpines() {
+    fabric.isGenerated = flow -> !crossesSpine(flow, 2) && !crossesSpine(flow, 3);
+    runWindows(16, HEALTHY);
+  }
+
+  /** Makes up for the flows that {@link #useTwoSpines} leaves out. */
+  private void runWindows(int windowCount, Consumer<Flow> impairment) {
+    for (int window = 0; window < windowCount; window++) {
+      fabric.extraFlows.addAll(fabric.createFlows(5000, HEALTHY));
+      fabric.runWindows(1, impairment);
+    }
+  }
+
+  private Consumer<Flow> addTimeouts(double timeoutShare) {
+    return flow ->
+        flow.durationMs +=
+            (crossesSpine(flow, 1) && fabric.random.nextDouble() < timeoutShare) ? 200 : 0;
+  }
+
+  private static boolean crossesSpine(Flow flow, int spine) {
+    return IntStream.range(0, TestFabric.RACK_COUNT)
+        .anyMatch(rack -> flow.crosses(TestFabric.getUplinkId(rack, spine)));
+  }
+
+  private static boolean crossesFirstLeaf(RedundantFabric.Path path) {
+    return path.hops().stream().anyMatch(hop -> hop.leaf() == 0);
+  }
+
+  /** Returns each raised advisory as its cause and its device. */
+  private static List<String> listAdvisories(List<Verdict> verdicts) {
+    return verdicts.stream()
+        .flatMap(verdict -> verdict.advisoryChanges().stream())
+        .filter(change -> change.reason() == null)
+        .map(change -> change.cause() + " " + change.device())
+        .toList();
+  }
+}
