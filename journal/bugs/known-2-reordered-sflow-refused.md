@@ -14,4 +14,5 @@ filled the budget of hashes in ordinary use. Series are now concurrent only if t
 
 **Test.** `AgentLeasesTest.countsTheReorderedDatagramsOfABusyAgentWithLoss`.
 
-**Cost.** About 16 bytes for each gap of a busy agent, for one window.
+**Cost.** About 16 bytes for each gap of a busy agent, for one window. That capture now counts 10,131,850 samples again. Three alternating runs of `analyze` on it took 16.6 to 17.5 s of CPU,
+against 12.5 to 15.2 s for a712c322. The machine was busy, and the figure includes all other changes since that release.
