@@ -20,6 +20,7 @@ A candidate that links in maintenance explain gains no score in that window.
 - With the links in maintenance fitted first, the refit returned the flows to the partner: 2 of 2 seeds failed.
 - Without the refit, about 3% of the partner's evidence remained in each window, and added up to an advisory on 1 of 4 seeds.
 - Presuming every link in maintenance to be a cause hid real faults beside a healthy one: 3 of 6 that a712c322 had named.
+- `AckRateBound` limited a presumed cause to a tenth of its rate, by the few data flows that only may have crossed it. The partner was named on 1 of 5 fresh seeds until the bound was dropped for such causes.
 
 ## Cost
 

@@ -421,7 +421,8 @@ public final class WindowEvidence {
         }
       }
     }
-    if (isOpaque()) {
+    // The data flows of a presumed cause are excluded or lost, so they bound nothing.
+    if (isOpaque() && !isPresumedCause) {
       AckRateBound.limitRates(rates, exposures, bandRates);
     }
     double[] logSums = new double[Cells.COUNT];
