@@ -40,7 +40,11 @@ A request is safe if the true loads stay within 80%.
 Nine of the twelve lost requests are cables whose sibling would be at 67 to 79% by the earlier estimate. These times leave out the wait for a
 window that ends after the request.
 
-On a712c322, 9 of the test's 40 seeds got a grant that filled a link.
+On a712c322, 9 of the test's 40 seeds got a grant that filled a link. Of 120 fresh seeds, one still did here (2022): the load of a rack
+without stated routes did not reach the tiers above. It now takes all of that rack's uplinks.
+
+On the full topology with 0.25 records a second for each host, the advice took 280 of 1,118 profiler samples of the localizer's rounds, against 62 of 907
+before. That is one run of 14 windows for each version, on a busy machine.
 
 The checkpoint has the new section `recent_loads`: 96 bytes for each rack and busy multihomed host, and 4 for each link between switches. After an upgrade,
 the load is unknown for the first four windows.

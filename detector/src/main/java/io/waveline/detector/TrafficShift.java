@@ -224,8 +224,10 @@ final class TrafficShift {
         divideChange(device, -1, changeGbps)
             .forEach(
                 (Integer link, Double gbps) -> {
-                  changes.mergeDouble(
-                      topology.getTargetDevice(link ^ direction), gbps, Double::sum);
+                  int lowerSwitch = topology.getTargetDevice(link ^ direction);
+                  if (topology.getTier(lowerSwitch) > 1) {
+                    changes.mergeDouble(lowerSwitch, gbps, Double::sum);
+                  }
                   if (gbps > minGbps) {
                     farGains.put((int) link, (double) gbps);
                   }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Executes every grant against the true loads and cabling of a {@link RandomFabric}. */
 @Tag("integration")
@@ -39,6 +40,8 @@ final class DrainGrantPropertyTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  // In this seed, much traffic goes to a rack without stated routes.
+  @ValueSource(ints = 2022)
   void noGrantDisconnectsAHostOrFillsALink(int seed) {
     random = createRandom(seed);
     fabric = new RandomFabric(random, random.nextDouble(0.3, 0.8));

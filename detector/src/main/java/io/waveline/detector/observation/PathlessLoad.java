@@ -61,9 +61,20 @@ public final class PathlessLoad {
     if (subtreeBytes[0][device] + subtreeBytes[1][device] == 0) {
       return;
     }
-    for (int uplink : routing.listRoutedLinks(device, topology.getTier(device) + 1)) {
+    int upperTier = topology.getTier(device) + 1;
+    int[] routedLinks = routing.listRoutedLinks(device, upperTier);
+    // The load shows that a switch forwards, even if the feed states no route of it.
+    int[] uplinks =
+        routedLinks.length > 0
+            ? routedLinks
+            : topology
+                .listEgressLinks(device)
+                .filter(link -> topology.getTier(topology.getTargetDevice(link)) == upperTier)
+                .toArray();
+    for (int uplink : uplinks) {
+      double share = routedLinks.length > 0 ? computeShare(uplink) : 1.0 / uplinks.length;
       for (double[] bytes : subtreeBytes) {
-        bytes[topology.getTargetDevice(uplink)] += bytes[device] * computeShare(uplink);
+        bytes[topology.getTargetDevice(uplink)] += bytes[device] * share;
       }
     }
   }

@@ -154,7 +154,7 @@ paths:
                   link: {$ref: "#/components/schemas/Link"}
                   open_alarm: {$ref: "#/components/schemas/AlarmEvent"}
                   routed: {type: boolean, description: Whether routes forward over the link in the latest window.}
-                  safe_to_drain: {type: boolean, description: "Given the latest routes, loads, alarms and advisories. Absent if the routes or loads are unknown."}
+                  safe_to_drain: {type: boolean, description: "Given the latest routes, loads, alarms, advisories and granted drains. Absent if the routes or loads are unknown."}
                   drain_reason: {type: string}
                   evidence_expired: {type: boolean, description: Whether the window is too old to have an explanation.}
                   detectable_loss: {type: number, description: "The smallest loss in either direction that would be named within 120 s. Absent if none up to 0.2 would be, or without a recent estimate."}
@@ -276,7 +276,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Drain"}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      summary: Releases an open drain, so that later requests no longer count it. The request is safe to repeat.
+      summary: Releases an open drain, or the valid grant of an ended one, so that later requests no longer count it. The request is safe to repeat.
       parameters: [{name: id, in: path, required: true, schema: {type: string}}]
       responses:
         "200":
