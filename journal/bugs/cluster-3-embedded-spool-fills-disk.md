@@ -7,16 +7,19 @@ all of it. After node 1 returned, nothing was published within 140 s.
 
 **Cause.** Only `max_spool_bytes` bounded the spool. It shrinks after a commit, and a commit needs the control log on the same disk.
 
-**Fix.** An embedded relay treats the disk as full when a write would leave less than half of `min_free_mib` free, or less than the spool's own size if
+**Fix.** An embedded relay treats the disk as full when a write would leave less than seven eighths of `min_free_mib` free, or less than the spool's own size if
 that is smaller. A stopping relay may use half of that reserve for the chunks in its memory.
 
 That alone failed the original case: the segments of the backlog's frozen windows took the reserve, and they too can be deleted only after a commit.
-`SegmentLog` now refuses a write that would leave less than a quarter of `min_free_mib` free, at most 16 MiB. The earlier windows commit, their files go,
-and the write is repeated.
+`SegmentLog` now refuses a write that would leave less than an eighth of `min_free_mib` free, at most 16 MiB. With half of `min_free_mib` as the spool's reserve, the case
+still failed: both nodes stayed ready, but the rest did not hold one whole window. So the reserve grew, and below `min_free_mib` the windows after the
+next one must leave as much free as the uncommitted ones take. The next window commits, its files go, and refused writes are repeated.
+
+**Remaining.** The reserve must hold one window of this node's records. With the default, that is about 400 MiB.
 
 **Rejected.** With all of `min_free_mib` as the reserve, a node whose raw records are limited by that setting has no room for any spool. Without the
 second bound, the same holds for any disk that has less free space than the reserve.
 
-**Cost.** One `statfs` for each write of an embedded relay, and one more `stat` and `statfs` for each write of segments. With the default, its spool has up to 512 MiB less room on a full disk.
+**Cost.** One `statfs` for each write of an embedded relay, and one more `stat` and `statfs` for each write of segments. With the default, its spool has up to 896 MiB less room on a full disk.
 
-**Test.** `SpoolTest.leavesTheReserveOrHalfOfTheSpaceFree` and `SegmentLogTest.uncommittedWindowsLeaveSpaceForTheirCommit`.
+**Test.** `SpoolTest.leavesTheReserveOrHalfOfTheSpaceFree` and `SegmentLogTest.uncommittedWindowsLeaveSpaceForTheFirstOfThemAndForItsCommit`.

@@ -160,7 +160,7 @@ public final class NodeServer implements Closeable {
               credentials,
               new Relay.Discovery(seeds.clusterId(), List.of(), () -> seeds),
               // Above this, the analyzer deletes old raw records to make room for the spool.
-              settings.getPipelineConfig().retention().minFreeBytes() / 2,
+              settings.getPipelineConfig().retention().minFreeBytes() / 8 * 7,
               relayRuntime ->
                   network.createClient(
                       relayRuntime.getLoop(),

@@ -182,7 +182,7 @@ final class SegmentLog {
 
   /** Passes true to {@code onDone} once the segment is synced, or false if it cannot be stored. */
   void append(Content content, Consumer<Boolean> onDone) {
-    if (queuedBytes > MAX_QUEUED_BYTES) {
+    if (queuedBytes > MAX_QUEUED_BYTES || displacesNextWindow(content)) {
       loop.execute(() -> onDone.accept(false));
       return;
     }
@@ -515,7 +515,7 @@ final class SegmentLog {
    */
   private void requireFreeSpace(SegmentFile file, long offset, List<Content> contents)
       throws IOException {
-    long reservedBytes = Math.min(retention.minFreeBytes() / 4, MAX_RESERVED_BYTES);
+    long reservedBytes = Math.min(retention.minFreeBytes() / 8, MAX_RESERVED_BYTES);
     if (reservedBytes == 0) {
       return;
     }
@@ -528,6 +528,29 @@ final class SegmentLog {
       throw new IOException(
           "the disk's last " + reservedBytes + " free bytes are reserved for the control log");
     }
+  }
+
+  /**
+   * Windows commit in order. On a nearly full disk, later ones therefore leave as much space free
+   * as the uncommitted ones take, or none could be completed.
+   */
+  private boolean displacesNextWindow(Content content) {
+    long nextMs = nextWindowMs.getAsLong();
+    long pendingBytes = queuedBytes + content.getLength();
+    if (nextMs == Long.MIN_VALUE
+        || content.id().windowStartMs() <= nextMs
+        || retention.minFreeBytes() == 0
+        || freeBytes - pendingBytes >= retention.minFreeBytes()) {
+      return false;
+    }
+    long uncommittedBytes =
+        files.stream()
+            .filter(file -> file.lastWindowMs >= nextMs)
+            .flatMap(file -> file.entries.stream())
+            .filter(entry -> entry.id().windowStartMs() >= nextMs)
+            .mapToLong(Entry::length)
+            .sum();
+    return uncommittedBytes + pendingBytes > freeBytes - pendingBytes;
   }
 
   private List<Append> takeAppends(long availableBytes) {

@@ -158,20 +158,21 @@ class SegmentLogTest {
   }
 
   @Test
-  void uncommittedWindowsLeaveSpaceForTheirCommit() throws IOException {
+  void uncommittedWindowsLeaveSpaceForTheFirstOfThemAndForItsCommit() throws IOException {
     machine.getDisk().setCapacityBytes(30_000);
     SegmentLog log = openLog(new Retention(86_400_000, 64_000, 20_000));
-    for (int window = 0; window < 40; window++) {
+    for (int window = 1; window < 40; window++) {
       appendSegment(log, window);
-      log.deleteExpiredFiles();
     }
-    assertThat(machine.getDisk().getFreeBytes()).isBetween(4_900L, 7_000L);
+    int laterCount = syncedIds.size();
 
-    nextWindowMs = syncedIds.size() * Windows.LENGTH_MS;
-    log.deleteExpiredFiles();
-    appendSegment(log, 40);
+    for (int count = 0; count < 40; count++) {
+      appendSegment(log, 0);
+    }
 
-    assertThat(syncedIds.getLast().windowStartMs()).isEqualTo(40 * Windows.LENGTH_MS);
+    assertThat(laterCount).isGreaterThan(10);
+    assertThat(syncedIds).hasSizeGreaterThan(laterCount + 10);
+    assertThat(machine.getDisk().getFreeBytes()).isGreaterThan(2_400);
   }
 
   @Test
