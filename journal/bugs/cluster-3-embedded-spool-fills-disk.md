@@ -13,7 +13,8 @@ that is smaller. A stopping relay may use half of that reserve for the chunks in
 That alone failed the original case: the segments of the backlog's frozen windows took the reserve, and they too can be deleted only after a commit.
 `SegmentLog` now refuses a write that would leave less than an eighth of `min_free_mib` free, at most 16 MiB. With half of `min_free_mib` as the spool's reserve, the case
 still failed: both nodes stayed ready, but the rest did not hold one whole window. So the reserve grew, and below `min_free_mib` the windows after the
-next one must leave as much free as the uncommitted ones take. The next window commits, its files go, and refused writes are repeated.
+next one must leave as much free as the uncommitted ones take. It failed a third time, because committed windows shared one file with the
+incomplete next one. A new file now takes at most an eighth of the free space.
 
 **Remaining.** The reserve must hold one window of this node's records. With the default, that is about 400 MiB.
 
@@ -22,4 +23,5 @@ second bound, the same holds for any disk that has less free space than the rese
 
 **Cost.** One `statfs` for each write of an embedded relay, and one more `stat` and `statfs` for each write of segments. With the default, its spool has up to 896 MiB less room on a full disk.
 
-**Test.** `SpoolTest.leavesTheReserveOrHalfOfTheSpaceFree` and `SegmentLogTest.uncommittedWindowsLeaveSpaceForTheFirstOfThemAndForItsCommit`.
+**Test.** `SpoolTest.leavesTheReserveOrHalfOfTheSpaceFree` and `SegmentLogTest.uncommittedWindowsLeaveSpaceForTheFirstOfThemAndForItsCommit`,
+with `storesOneWindowAfterAnotherOnADiskThatIsSmallerThanAFile`.

@@ -57,6 +57,7 @@ final class SegmentLog {
     long size = SegmentFile.FIRST_ENTRY_OFFSET;
     long lastWindowMs = Long.MIN_VALUE;
     long attemptCountAtWrite;
+    long maxSize;
     boolean isDamaged;
     long syncedBytes = SegmentFile.FIRST_ENTRY_OFFSET;
 
@@ -469,17 +470,26 @@ final class SegmentLog {
             ? addFile(new SegmentFile(disk, directory, nextFileNumber++))
             : openFile;
     openFile = target;
-    List<Append> appends = takeAppends(getFileSizeLimit() - target.size);
+    if (startsFile) {
+      target.maxSize = computeNewFileSizeLimit();
+    }
+    // A small file would hold the unused blocks of a large one until its windows are committed.
+    boolean reusesBlocks = target.maxSize == getFileSizeLimit();
+    List<Append> appends = takeAppends(target.maxSize - target.size);
     List<Content> contents = appends.stream().map(Append::content).toList();
     long offset = target.size;
     SyncedLength length = target.getSyncedLength();
     loop.offloadIo(
         () -> {
-          if (recycled != null) {
+          if (recycled != null && reusesBlocks) {
             recycled.getSyncedLength().delete();
             length.create();
             target.file.recycle(recycled.file);
           } else if (startsFile) {
+            if (recycled != null) {
+              recycled.getSyncedLength().delete();
+              disk.delete(recycled.file.getPath());
+            }
             length.create();
             target.file.create();
           } else if (!disk.exists(target.file.getPath())) {
@@ -633,10 +643,17 @@ final class SegmentLog {
 
   private boolean isFull(FileState file) {
     return file.isDamaged
-        || file.size >= getFileSizeLimit()
+        || file.size >= file.maxSize
         || (!file.entries.isEmpty()
             && file.lastWindowMs - file.entries.getFirst().id().windowStartMs()
                 >= retention.maxAgeMs() / MIN_FILE_COUNT);
+  }
+
+  /** Committed windows that share a file with the next one must not take the space it needs. */
+  private long computeNewFileSizeLimit() {
+    return retention.minFreeBytes() == 0
+        ? getFileSizeLimit()
+        : Math.min(getFileSizeLimit(), freeBytes / 8);
   }
 
   private long getFileSizeLimit() {

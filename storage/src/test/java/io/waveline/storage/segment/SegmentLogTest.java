@@ -176,6 +176,21 @@ class SegmentLogTest {
   }
 
   @Test
+  void storesOneWindowAfterAnotherOnADiskThatIsSmallerThanAFile() throws IOException {
+    machine.getDisk().setCapacityBytes(12_000);
+    SegmentLog log = openLog(new Retention(86_400_000, 64 << 20, 16_000));
+    for (int window = 0; window < 20; window++) {
+      for (int count = 0; count < 4; count++) {
+        appendSegment(log, window);
+      }
+      nextWindowMs = (window + 1) * Windows.LENGTH_MS;
+      log.deleteExpiredFiles();
+    }
+
+    assertThat(syncedIds).hasSize(80);
+  }
+
+  @Test
   void keepsUncommittedWindowsUntilTheirAttemptIsLongOver() throws IOException {
     SegmentLog log = openLog(RETENTION);
     for (int window = 0; window < 100; window++) {
