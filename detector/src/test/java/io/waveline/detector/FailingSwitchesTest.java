@@ -59,7 +59,10 @@ class FailingSwitchesTest {
 
   @Test
   void namesARackWhoseHostLinksAreAllDead() {
-    fabric.runWindows(12, HEALTHY).isGenerated = flow -> flow.source / HOSTS_PER_RACK != 2;
+    // With fewer busy hosts than uplinks, the host links explain the rack's flows.
+    fabric.isGenerated = flow -> IntStream.range(15, 18).noneMatch(flow::hasHost);
+    fabric.runWindows(12, HEALTHY);
+    fabric.isGenerated = fabric.isGenerated.and(flow -> flow.source / HOSTS_PER_RACK != 2);
     fabric.runWindows(
         FAULT_WINDOW_COUNT, flow -> flow.isStalled = flow.destination / HOSTS_PER_RACK == 2);
     assertThat(listAdvisories(fabric.verdicts)).containsExactly("SWITCH rack2");

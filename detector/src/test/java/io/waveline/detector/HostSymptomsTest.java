@@ -2,7 +2,6 @@ package io.waveline.detector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.window.verdict.AdvisoryChange;
 import io.waveline.window.verdict.AlarmChange;
@@ -26,19 +25,8 @@ class HostSymptomsTest {
   private final TestFabric fabric = new TestFabric();
 
   @ParameterizedTest
-  @ValueSource(doubles = {0.2, 0.25, 0.35, 0.4})
+  @ValueSource(doubles = {0.2, 0.25, 0.3, 0.35, 0.4})
   void raisesALossAlarmForHeavyLoss(double lossRate) {
-    assertLossAlarm(lossRate);
-  }
-
-  /** All flows are new connections, so none refutes a widely varying wait in each of those. */
-  @Test
-  @ExpectedFailure(bug = "oncall-4", message = "alarms for heavy loss")
-  void raisesALossAlarmForHeavyLossThatAWaitInNewConnectionsFitsAsWell() {
-    assertLossAlarm(0.3);
-  }
-
-  private void assertLossAlarm(double lossRate) {
     runFault(
         flow -> {
           // A handshake needs both of its packets, whereas later ACKs are cumulative.

@@ -2,6 +2,7 @@ package io.waveline.detector.attribution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.attribution.TestLink.Flow;
 import io.waveline.detector.attribution.causes.AttributionInput.SiblingGroup;
 import io.waveline.detector.attribution.causes.Cause;
@@ -28,6 +29,17 @@ class CoreLinkCausesTest {
     assertThat(link.attributeCause().hasObjection(Cause.Category.CONGESTION)).isTrue();
     link.maxUtilization = 0.6;
     assertThat(link.attributeCause().isLinkFault()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "accuracy-10", message = "is a link fault")
+  void blamesNoPartlyFullQueueWhilePortCountersShowSpareCapacity() {
+    link.samplingInterval = 1;
+    link.downwardUtilization = 0.34;
+    link.maxUtilization = 0.6;
+    link.impairFlows(
+        flow -> !flow.isUpward && flow.drawFraction() < 0.4, flow -> flow.addLatency(4));
+    assertThat(link.attributeCause().isLinkFault()).as("is a link fault").isTrue();
   }
 
   @Test
