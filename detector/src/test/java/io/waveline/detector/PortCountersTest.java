@@ -123,10 +123,25 @@ class PortCountersTest {
     discards += 1000;
     PortTraffic downlink = pollPort().traffic().get(1).getFirst();
     assertThat(downlink.computeUtilization(10)).isCloseTo(0.04, withinPercentage(1));
-    assertThat(downlink.computeDiscardRate()).isCloseTo(0.001, withinPercentage(1));
+    assertThat(downlink.computeDiscardRate().orElseThrow()).isCloseTo(0.001, withinPercentage(1));
     sequence = 0;
     discards = 0;
     assertThat(pollPort().traffic().get(1)).isEmpty();
+  }
+
+  @Test
+  void countsDiscardsOnlyBetweenTwoWholeSamplesOfTheSendingPort() {
+    pollPort();
+    isCandidate = true;
+    discards += 1000;
+    assertThat(pollPort().traffic().get(1).getFirst().discardCount()).isEmpty();
+    discards += 1000;
+    LinkPorts ports = pollPort();
+    assertThat(ports.traffic().get(1).getFirst().discardCount()).hasValue(1000);
+    assertThat(ports.traffic().get(0).getFirst().discardCount()).isEmpty();
+    discards = InterfaceCounters.UNAVAILABLE;
+    pollPort();
+    assertThat(pollPort().traffic().get(1).getFirst().discardCount()).isEmpty();
   }
 
   @Test

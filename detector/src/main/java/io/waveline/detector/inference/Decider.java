@@ -34,6 +34,16 @@ record Decider(
     // One window in which the causes swap their ranks is mostly chance.
     boolean hadBetterFit = candidate.getEpisode().getHysteresis().hasBetterFit();
     updateCandidate(assessment);
+    // The update can end the hysteresis of a fault that the switches' counts have not yet tested.
+    return decideUpdatedCandidate(
+        assessment.revision().isEmpty()
+            ? assessment.addSwitchEvidence(watchlist.switches, observation)
+            : assessment,
+        hadBetterFit);
+  }
+
+  private Assessment decideUpdatedCandidate(Assessment assessment, boolean hadBetterFit) {
+    Candidate candidate = assessment.candidate();
     Optional<LocatedConclusion> probableFault =
         assessment
             .findProbableFault()

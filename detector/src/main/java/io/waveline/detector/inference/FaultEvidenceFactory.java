@@ -15,6 +15,7 @@ import io.waveline.detector.conclusion.Conclusion;
 import io.waveline.detector.conclusion.LocatedConclusion;
 import io.waveline.detector.conclusion.Measurement;
 import io.waveline.detector.localization.CableComparison;
+import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.measurement.PortLoad;
 import io.waveline.detector.measurement.SwitchEvidence;
@@ -76,7 +77,8 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
 
   private FaultEvidence.Load describeLoad(Assessment assessment, Conclusion conclusion) {
     int link = assessment.candidate().getLink();
-
+    PortLoad portLoad =
+        PortLoad.create(link, conclusion.onsetMs(), watchlist.switches, observation);
     return new FaultEvidence.Load(
         observation.capacities().getSpeedGbps(link),
         AttributionInputs.isLoadKnown(assessment.candidate(), watchlist, observation)
@@ -84,7 +86,8 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
                 > 2 * observation.getSliceLatencyMs(link) + Windows.LENGTH_MS,
         assessment.attribution().filter(Attribution::isWaitingForLoad).isPresent(),
         findFlowSamplingInterval(assessment),
-        findPortState(assessment.candidate(), conclusion),
+        findPortState(assessment.candidate(), conclusion, portLoad),
+        portLoad.listDiscardRates(),
         IntStream.of(2 * link, 2 * link + 1)
             .anyMatch(
                 directedLink ->
@@ -122,25 +125,34 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
             .orElse(Integer.MAX_VALUE);
   }
 
-  private PortState findPortState(Candidate candidate, Conclusion conclusion) {
-    int link = candidate.getLink();
+  private PortState findPortState(Candidate candidate, Conclusion conclusion, PortLoad portLoad) {
     Optional<Measurement> sampledLoss = findSampledLoss(conclusion);
     PortState state =
-        PortLoad.create(link, conclusion.onsetMs(), watchlist.switches, observation)
-            .findState(
-                sampledLoss.isPresent()
-                    ? observation.context().getEndMs()
-                    : candidate.getEpisode().getImpairedUntilMs());
-    // Bursts overflow a queue at any mean load, so sampled loss needs the port's count of discards.
-    boolean isUnknown =
-        state == PortState.UNKNOWN
-            || (state == PortState.SPARE_CAPACITY
-                && sampledLoss
-                    .filter(
-                        loss ->
-                            !watchlist.switches.ports.hasDiscardCount(2 * link + loss.direction()))
-                    .isPresent());
-    return (isUnknown && watchlist.switches.ports.isPolled(link)) ? PortState.PENDING : state;
+        portLoad.findState(
+            sampledLoss.isPresent()
+                ? observation.context().getEndMs()
+                : candidate.getEpisode().getImpairedUntilMs(),
+            direction ->
+                sampledLoss
+                    .map(loss -> loss.direction() == direction)
+                    .orElseGet(() -> isSuspectedQueue(candidate, direction)));
+    if (conclusion.symptom() == Symptom.FLAPPING) {
+      // A port that goes down for good, after the outages, is that of a host that was powered off.
+      if (watchlist.switches.hasFlappingPort(candidate.getLink(), observation)) {
+        return PortState.DOWN;
+      }
+      state = state == PortState.DOWN ? PortState.UNKNOWN : state;
+    }
+    return (state == PortState.UNKNOWN && watchlist.switches.ports.isPolled(candidate.getLink()))
+        ? PortState.PENDING
+        : state;
+  }
+
+  /** On a host link, only the direction toward the host has a switch's queue. */
+  private boolean isSuspectedQueue(Candidate candidate, int direction) {
+    return observation.getTopology().isHostLink(candidate.getLink())
+        ? direction == 1
+        : Hypotheses.hasDirection(candidate.getPattern(), direction);
   }
 
   /** Such a loss needs no slow flows, and so does not depend on their episode. */

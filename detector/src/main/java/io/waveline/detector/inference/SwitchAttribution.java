@@ -2,7 +2,10 @@ package io.waveline.detector.inference;
 
 import static io.waveline.detector.attribution.causes.NumberFormatter.formatNumber;
 
+import io.waveline.detector.attribution.Attribution;
 import io.waveline.detector.attribution.causes.Cause.Category;
+import io.waveline.detector.attribution.causes.LinkFault;
+import io.waveline.detector.attribution.causes.Outage;
 import io.waveline.detector.candidate.Candidate;
 import io.waveline.detector.conclusion.Conclusion;
 import io.waveline.detector.conclusion.Conclusion.Kind;
@@ -24,6 +27,7 @@ import io.waveline.window.verdict.Symptom;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -33,9 +37,6 @@ import java.util.stream.Stream;
 final class SwitchAttribution {
   /** A loss that spans less time may be one burst, or the convergence of a route. */
   private static final long MIN_LOSS_DURATION_MS = 5000;
-
-  /** A port's interval only overlaps a loss, so this share of the loss rate counts as all of it. */
-  private static final double MIN_DISCARDED_SHARE = 0.2;
 
   /** A port is idle below this share of its usual load, or of its speed if that is lower. */
   private static final double MIN_ACTIVE_LOAD_SHARE = 0.1;
@@ -226,7 +227,8 @@ final class SwitchAttribution {
             .anyMatch(
                 traffic ->
                     describeLoadSince(loss.onsetMs()).isFull(traffic)
-                        || traffic.computeDiscardRate() >= MIN_DISCARDED_SHARE * loss.lossRate())
+                        || traffic.hasDiscardRate(
+                            PortTraffic.MIN_DISCARDED_SHARE * loss.lossRate()))
         || lowLoadMs < observation.getSliceLatencyMs(candidate.getLink())
         || loss.latestMs() < switches.getLowLoadStartMs(loss)
         || candidate.isCongested()
@@ -234,18 +236,24 @@ final class SwitchAttribution {
         || hasSymptom(Symptom.REDUCED_RATE);
   }
 
-  /** A fault that wins before any long flow is exported has an impairment that no queue causes. */
+  /**
+   * A fault that wins before any long flow is exported has an impairment that no queue causes. In
+   * coarse durations, a queue can have any symptom.
+   */
   private boolean mayBeUnsampledLoad() {
-    return (hasSymptom(Symptom.REDUCED_RATE) || hasSymptom(Symptom.LATENCY))
+    return (hasSymptom(Symptom.REDUCED_RATE)
+            || hasSymptom(Symptom.LATENCY)
+            || hasFit(fault -> !fault.hasPreciseDurations() && !Outage.isDistinct(fault)))
         && observation.context().getEndMs() - flowConclusion.onsetMs()
             >= observation.getSliceLatencyMs(candidate.getLink());
   }
 
   private boolean hasSymptom(Symptom symptom) {
-    return assessment
-        .attribution()
-        .filter(result -> result.fault().getSymptom() == symptom)
-        .isPresent();
+    return hasFit(fault -> fault.getSymptom() == symptom);
+  }
+
+  private boolean hasFit(Predicate<LinkFault> condition) {
+    return assessment.attribution().map(Attribution::fault).filter(condition).isPresent();
   }
 
   private PortLoad describeLoadSince(long onsetMs) {
@@ -291,7 +299,8 @@ final class SwitchAttribution {
   /** Settles a silent host by its port being down, and slow flows by the link being full. */
   private Optional<Conclusion> concludeOtherCause() {
     boolean isFault = flowConclusion.kind() == Kind.LINK_FAULT;
-    if (flowConclusion.kind() != Kind.HOST_OR_LINK && (!isFault || hasSymptom(Symptom.BLACKHOLE))) {
+    boolean isBlackhole = hasSymptom(Symptom.BLACKHOLE) && hasFit(Outage::isDistinct);
+    if (flowConclusion.kind() != Kind.HOST_OR_LINK && (!isFault || isBlackhole)) {
       return Optional.empty();
     }
     if (assessment.hasObjection(Category.PAUSED_HOST)
@@ -316,8 +325,8 @@ final class SwitchAttribution {
           replaceCause(
               Kind.UNDECIDED, flowConclusion.description() + "; waiting for the port's counters"));
     }
-    // A fault that has beaten congestion by the exported load still stands, but a link that flaps
-    // cannot be full.
+    // A fault that has beaten congestion by the exported load still stands, but a link that
+    // blocks its flows cannot be full.
     boolean isCongested =
         !isSilent
             && intervals.stream()
@@ -325,7 +334,7 @@ final class SwitchAttribution {
                     traffic ->
                         load.isFull(traffic)
                             && !(isFault
-                                && !hasSymptom(Symptom.FLAPPING)
+                                && !hasFit(LinkFault::blocksFlows)
                                 && observation.getUtilization(traffic.directedLink())
                                     >= SwitchEvidence.BUSY_UTILIZATION));
     // Load that fills a link for a part of the time has a lower mean.

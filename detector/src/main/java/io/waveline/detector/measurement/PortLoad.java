@@ -6,6 +6,8 @@ import io.waveline.detector.policy.FaultEvidence.PortState;
 import io.waveline.detector.ports.LinkPorts;
 import io.waveline.detector.ports.PortTraffic;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * What a link's port counters show of its load since {@code onsetMs}, sampled or not.
@@ -16,6 +18,12 @@ public record PortLoad(
     LinkPorts ports, double speedGbps, List<Double> usualUtilizations, long onsetMs) {
   /** An interval shows the load after an onset if it lasts this long beyond it. */
   private static final long MIN_OVERLAP_MS = 4000;
+
+  /**
+   * Microbursts give most busy ports a few discards. A queue that reaches this rate, a tenth of the
+   * mildest loss that is a fault, can also delay the packets that it keeps.
+   */
+  private static final double MIN_DISCARD_RATE = PortTraffic.MIN_LOSS_RATE / 10;
 
   /** A port at 90% is full whatever its usual load. */
   private static final double MAX_USUAL_UTILIZATION = 0.9 - SwitchEvidence.BUSY_RISE;
@@ -47,29 +55,57 @@ public record PortLoad(
   }
 
   /**
-   * Returns whether both directions are known to have had spare capacity between the onset and
-   * {@code impairedUntilMs}. Microbursts give most busy ports a few discards.
+   * Returns whether the octet counters rule out bulk flows in both directions between the onset and
+   * {@code impairedUntilMs}. Bursts can still overflow a queue: see {@link #findState}.
    */
   public boolean hasSpareCapacity(long impairedUntilMs) {
     List<PortTraffic> intervals = listIntervals();
     return intervals.stream()
-                .filter(traffic -> provesSpareCapacity(traffic, impairedUntilMs))
+                .filter(traffic -> provesLowLoad(traffic, impairedUntilMs))
                 .map(PortTraffic::directedLink)
                 .distinct()
                 .count()
             == 2
-        && intervals.stream().noneMatch(traffic -> isFull(traffic) || hasDiscards(traffic));
+        && intervals.stream()
+            .noneMatch(
+                traffic -> isFull(traffic) || traffic.hasDiscardRate(PortTraffic.MIN_LOSS_RATE));
   }
 
   /**
-   * The load during the rest of the interval is unknown, so all octets and discards are assigned to
-   * its impaired part.
+   * The load during the rest of the interval is unknown, so all octets are assigned to its impaired
+   * part.
    */
-  private boolean provesSpareCapacity(PortTraffic traffic, long impairedUntilMs) {
-    double impairedShare = traffic.computeOverlapShare(onsetMs, impairedUntilMs);
+  private boolean provesLowLoad(PortTraffic traffic, long impairedUntilMs) {
     return traffic.computeUtilization(speedGbps)
-            < impairedShare * computeRisenUtilization(traffic, SwitchEvidence.BUSY_UTILIZATION)
-        && traffic.computeDiscardRate() < impairedShare * PortTraffic.MIN_LOSS_RATE;
+        < traffic.computeOverlapShare(onsetMs, impairedUntilMs)
+            * computeRisenUtilization(traffic, SwitchEvidence.BUSY_UTILIZATION);
+  }
+
+  /** All discards are likewise assigned to the impaired part of the sending port's interval. */
+  private boolean rulesOutDiscards(int direction, long impairedUntilMs) {
+    return listIntervals(direction).stream()
+        .anyMatch(
+            traffic ->
+                traffic.computeDiscardRate().stream()
+                    .anyMatch(
+                        rate ->
+                            rate
+                                < MIN_DISCARD_RATE
+                                    * traffic.computeOverlapShare(onsetMs, impairedUntilMs)));
+  }
+
+  private List<PortTraffic> listIntervals(int direction) {
+    return listIntervals().stream()
+        .filter(traffic -> (traffic.directedLink() & 1) == direction)
+        .toList();
+  }
+
+  /** Returns the rates of the directions that are known to overflow since the onset. */
+  public List<Double> listDiscardRates() {
+    return listIntervals().stream()
+        .filter(traffic -> traffic.hasDiscardRate(MIN_DISCARD_RATE))
+        .map(traffic -> traffic.computeDiscardRate().orElseThrow())
+        .toList();
   }
 
   /** Returns whether any interval since the onset shows a full direction of a port that is up. */
@@ -77,21 +113,28 @@ public record PortLoad(
     return !ports.isDown() && listIntervals().stream().anyMatch(this::isFull);
   }
 
-  public PortState findState(long impairedUntilMs) {
+  /**
+   * Returns the state between the onset and {@code impairedUntilMs}.
+   *
+   * @param isSuspectedQueue tests whether the queue of a direction could cause the impairment.
+   *     Spare capacity needs the discard count of each such queue
+   */
+  public PortState findState(long impairedUntilMs, IntPredicate isSuspectedQueue) {
     if (ports.isDown()) {
       return PortState.DOWN;
     }
     if (hasFullDirection()) {
       return PortState.FULL;
     }
-    if (listIntervals().stream().anyMatch(PortLoad::hasDiscards)) {
+    if (!listDiscardRates().isEmpty()) {
       return PortState.DISCARDING;
     }
-    return hasSpareCapacity(impairedUntilMs) ? PortState.SPARE_CAPACITY : PortState.UNKNOWN;
-  }
-
-  private static boolean hasDiscards(PortTraffic traffic) {
-    return traffic.computeDiscardRate() >= PortTraffic.MIN_LOSS_RATE;
+    return (hasSpareCapacity(impairedUntilMs)
+            && IntStream.range(0, 2)
+                .filter(isSuspectedQueue)
+                .allMatch(direction -> rulesOutDiscards(direction, impairedUntilMs)))
+        ? PortState.SPARE_CAPACITY
+        : PortState.UNKNOWN;
   }
 
   public boolean isFull(PortTraffic traffic) {

@@ -84,16 +84,17 @@ final class SampledLossAttribution {
             .findFirst()
             .filter(
                 traffic ->
-                    traffic.toMs() > loss.onsetMs() && traffic.discardCount() >= MIN_DISCARD_COUNT);
+                    traffic.toMs() > loss.onsetMs()
+                        && traffic.discardCount().orElse(0) >= MIN_DISCARD_COUNT);
     if (loss.ecnShare() > MAX_ECN_SHARE
         || output
             .filter(
                 traffic ->
-                    traffic.computeDiscardRate()
-                        >= MIN_DISCARDED_SHARE
+                    traffic.hasDiscardRate(
+                        MIN_DISCARDED_SHARE
                             * Math.min(
                                 loss.computeMinLossRate(),
-                                PortTraffic.MIN_LOSS_RATE / MIN_DISCARDED_SHARE))
+                                PortTraffic.MIN_LOSS_RATE / MIN_DISCARDED_SHARE)))
             .isPresent()) {
       return false;
     }

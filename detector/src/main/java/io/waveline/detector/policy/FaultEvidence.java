@@ -52,9 +52,9 @@ public record FaultEvidence(
   /** What the port counters show of the time since the onset. */
   public enum PortState {
     UNKNOWN,
-    /** The port sends counters, but none of that time has arrived. */
+    /** The port sends counters, but they do not show its load and discards in that time. */
     PENDING,
-    /** Both directions had spare capacity, and hardly any discards. */
+    /** Both directions had spare capacity, and the sending port counted hardly any discards. */
     SPARE_CAPACITY,
     /** A direction was full. */
     FULL,
@@ -69,6 +69,8 @@ public record FaultEvidence(
    * @param isKnown false if nearby records are missing, or a sampling interval or speed is in doubt
    * @param mayBeUnexported whether the records can lack a load, and a queue fits the slow flows
    * @param flowSamplingInterval N if one flow in N is exported, and 1 if no large flow is missed
+   * @param discardRates the discarded share of the packets, for each direction whose port shows an
+   *     overflowing queue
    * @param hasRisen whether a direction exports a quarter of its speed more than usual
    * @param hasFlowSurge whether a direction has had far more new flows than usual in the episode
    */
@@ -78,6 +80,7 @@ public record FaultEvidence(
       boolean mayBeUnexported,
       int flowSamplingInterval,
       PortState portState,
+      List<Double> discardRates,
       boolean hasRisen,
       boolean hasFlowSurge) {}
 

@@ -2,6 +2,7 @@ package io.waveline.detector.policy;
 
 import io.waveline.common.Windows;
 import io.waveline.detector.attribution.causes.ConnectionOverhead;
+import io.waveline.detector.attribution.causes.NetworkStack;
 import io.waveline.detector.policy.FaultEvidence.Breadth;
 import io.waveline.detector.policy.FaultEvidence.Flows;
 import io.waveline.detector.policy.FaultEvidence.Impairment;
@@ -9,6 +10,7 @@ import io.waveline.detector.policy.FaultEvidence.Load;
 import io.waveline.detector.policy.FaultEvidence.PortState;
 import io.waveline.detector.policy.FaultEvidence.RoundTrips;
 import io.waveline.detector.policy.FaultEvidence.Source;
+import io.waveline.detector.ports.PortTraffic;
 import io.waveline.window.verdict.Symptom;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +39,12 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   private static final double MIN_WINDOW_MEGABYTES = 0.12;
 
   private static final double MIN_LINK_SHARE = 0.06;
+
+  /**
+   * The discards of a port with spare capacity leave TCP a window of 250 kB, and a fitted ceiling
+   * can be 3 times too low.
+   */
+  private static final double MIN_RARE_LOSS_WINDOW_MEGABYTES = 0.08;
 
   /** The rounds in which TCP recovers fit this delay, and the second times the timeout rate. */
   private static final double MAX_LOSS_DELAY_MS = 0.25;
@@ -121,20 +129,25 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
    */
   private static Optional<Doubt> checkSampledLoss(FaultEvidence evidence, PolicyState state) {
     Load load = evidence.load();
+    boolean isQueueLossy =
+        load.discardRates().stream().anyMatch(rate -> rate >= PortTraffic.MIN_LOSS_RATE);
     if (evidence.source() == Source.SAMPLED_SHARE) {
       return Optional.of(Doubt.ROUTE_CHANGES);
     }
     // A host, or a burst of many flows, drops packets on all cables of its bundle alike.
     if (evidence.source() == Source.SAMPLED_CABLES
         && load.isKnown()
-        && load.portState() != PortState.DISCARDING
+        && !isQueueLossy
         && state.winCount() >= REPEATED_WIN_COUNT) {
       return Optional.empty();
     }
     // Two counter samples take up to a minute, and a port may not count its discards at all.
     boolean hasLasted =
-        (load.portState() == PortState.UNKNOWN && state.winCount() >= LASTING_WIN_COUNT)
-            || (load.portState() == PortState.PENDING && state.winCount() >= 2 * LASTING_WIN_COUNT);
+        switch (load.portState()) {
+          case UNKNOWN, DISCARDING -> !isQueueLossy && state.winCount() >= LASTING_WIN_COUNT;
+          case PENDING -> state.winCount() >= 2 * LASTING_WIN_COUNT;
+          case SPARE_CAPACITY, FULL, DOWN -> false;
+        };
     boolean isQueueRuledOut =
         load.portState() == PortState.SPARE_CAPACITY || (load.isKnown() && hasLasted);
     return Doubt.HOST_DROPS
@@ -187,9 +200,10 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
       case SWITCH_COUNTS, CORE_BLOCKING -> Optional.empty();
       case SAMPLED_LOSS -> checkSampledLoss(evidence, state);
       case CORE_BOTH_DIRECTIONS ->
-          Doubt.selectDoubt(List.of(checkOppositeQueues(), checkMildImpairment()));
+          Doubt.selectDoubt(
+              List.of(checkDiscards(2), checkOppositeQueues(), checkMildImpairment()));
       case PACKET_DEFICIT, CORE_HEAVY_LOSS, CORE_ONE_DIRECTION ->
-          Doubt.selectDoubt(List.of(checkBulkFlows(), checkMildImpairment()));
+          Doubt.selectDoubt(List.of(checkDiscards(1), checkBulkFlows(), checkMildImpairment()));
       case HOST_BLACKHOLE ->
           isHostActive() ? Optional.empty() : checkRepeatedWins(REPEATED_WIN_COUNT);
       case HOST_FLAPPING ->
@@ -198,6 +212,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
       case HOST_LOSS ->
           Doubt.selectDoubt(
               List.of(
+                  checkDiscards(1),
                   checkBulkFlows(),
                   checkBursts(),
                   checkUndelayedFlows(),
@@ -209,7 +224,9 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
       case HOST_SLOWDOWN ->
           Doubt.selectDoubt(
               List.of(
+                  checkDiscards(1),
                   checkBulkFlows(),
+                  Doubt.HOST_STACK.keepUnless(!isBriefDelayDoubted()),
                   checkWindow(),
                   checkHostFactor(),
                   checkBreadth(),
@@ -276,13 +293,49 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
         !load.mayBeUnexported() || load.isKnown() || load.portState() == PortState.SPARE_CAPACITY);
   }
 
+  /** Bursts cause loss or a brief delay, in each of the {@code directionCount} directions. */
+  private Optional<Doubt> checkDiscards(int directionCount) {
+    double lossRate = Math.max(evidence.measuredLossRate(), hasHeavyLoss() ? HEAVY_LOSS_RATE : 0);
+    long discardingCount =
+        evidence.load().discardRates().stream()
+            .filter(rate -> rate >= PortTraffic.MIN_DISCARDED_SHARE * lossRate)
+            .count();
+    return Doubt.DISCARDS.keepUnless(
+        discardingCount < directionCount
+            || !(evidence.symptom() == Symptom.LOSS || isDelayBrief()));
+  }
+
+  /**
+   * Under flow sampling, little but the doubt about bulk flows withholds such an alarm, so spare
+   * capacity must not end it. An export that misses no large flow alarms with or without counters.
+   */
+  private boolean isBriefDelayDoubted() {
+    return evidence.load().flowSamplingInterval() > 1 && hasOnlyBriefDelay();
+  }
+
+  /** Returns whether a brief delay and TCP's window account for the whole impairment. */
+  private boolean hasOnlyBriefDelay() {
+    Impairment impairment = flows.impairment();
+    return isDelayBrief()
+        && (evidence.symptom() == Symptom.LATENCY
+            || (evidence.symptom() == Symptom.REDUCED_RATE
+                && impairment.delayMs()
+                    >= MIN_RARE_LOSS_WINDOW_MEGABYTES * impairment.msPerMegabyte()));
+  }
+
+  /** The shallow buffer of a switch adds about as much delay as the stack of a host. */
+  private boolean isDelayBrief() {
+    return flows.impairment().delayMs() <= NetworkStack.MAX_BRIEF_DELAY_MS;
+  }
+
   private Optional<Doubt> checkBulkFlows() {
     Load load = evidence.load();
     if (load.portState() == PortState.FULL) {
       return Optional.of(Doubt.FULL_LINK);
     }
+    // Bursts cause a brief delay at any mean load, and need not overflow the queue.
     if (load.portState() == PortState.SPARE_CAPACITY) {
-      return Optional.empty();
+      return Doubt.BRIEF_QUEUE.keepUnless(!isBriefDelayDoubted());
     }
     // A slowdown that was divided out may be a queue, and what it leaves fits timeouts.
     if (flows.hostFactor().knownFactor() > 1

@@ -39,8 +39,8 @@ final class CompactReading {
   }
 
   /**
-   * Returns the reading that {@code encoded} stands for, with {@code errorCount} and the other
-   * fields of {@code later}.
+   * Returns the reading that {@code encoded} stands for, with {@code errorCount}, without output
+   * discards, and with the other fields of {@code later}.
    */
   static PortReading decode(long encoded, int errorCount, PortReading later) {
     if (encoded == NONE || isPolled(encoded) != later.isPolled()) {
@@ -63,7 +63,7 @@ final class CompactReading {
             counters.inputErrors() - later.countErrors() + errorCount,
             counters.outputOctets() - unit * subtractOctets(encoded, encodedLater, true),
             counters.outputPackets(),
-            counters.outputDiscards(),
+            /* outputDiscards= */ InterfaceCounters.UNAVAILABLE,
             counters.outputErrors()));
   }
 

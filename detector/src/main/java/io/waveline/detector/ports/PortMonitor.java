@@ -263,14 +263,6 @@ public final class PortMonitor {
         || getFullSpeedReading(2 * link + 1) != CompactReading.NONE;
   }
 
-  /** Returns false for the first interval of a tracked {@code port}, which has only its octets. */
-  public boolean hasDiscardCount(int port) {
-    TrackedPort tracked = trackedPorts.get(port);
-    return tracked != null
-        && tracked.isSpeedRepeated()
-        && tracked.latest().counters().outputDiscards() != InterfaceCounters.UNAVAILABLE;
-  }
-
   /**
    * Returns whether the latest sample of a tracked {@code port} has a status bit of {@link
    * InterfaceCounters}.

@@ -2,13 +2,16 @@ package io.waveline.detector.ports;
 
 import io.waveline.flow.InterfaceCounters;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
 import java.util.function.ToIntFunction;
 
 /**
  * What a port counted of one direction of its link between two samples.
  *
  * @param errorCount damaged frames
- * @param discardCount packets that the sender's queue dropped; 0 if the receiver counted
+ * @param discardCount packets that the sender's queue dropped; empty if the receiver counted, or if
+ *     a sample lacks the counter
  */
 public record PortTraffic(
     int directedLink,
@@ -17,13 +20,16 @@ public record PortTraffic(
     long octetCount,
     long packetCount,
     long errorCount,
-    long discardCount) {
+    OptionalLong discardCount) {
 
   /** Samples are timed by their arrival, which is too imprecise for a shorter interval. */
   private static final long MIN_INTERVAL_MS = 900;
 
   /** A lower share of lost packets slows TCP too little to take a link out of service. */
   public static final double MIN_LOSS_RATE = 5e-4;
+
+  /** A port's interval only overlaps a loss, so this share of the loss rate counts as all of it. */
+  public static final double MIN_DISCARDED_SHARE = 0.2;
 
   private static final int MIN_ERROR_COUNT = 20;
 
@@ -60,7 +66,14 @@ public record PortTraffic(
                 last,
                 isOutput ? InterfaceCounters::outputPackets : InterfaceCounters::inputPackets),
             errorCount,
-            isOutput ? subtractCounters(first, last, InterfaceCounters::outputDiscards) : 0));
+            isOutput ? subtractDiscards(first, last) : OptionalLong.empty()));
+  }
+
+  private static OptionalLong subtractDiscards(InterfaceCounters first, InterfaceCounters last) {
+    return (first.outputDiscards() == InterfaceCounters.UNAVAILABLE
+            || last.outputDiscards() == InterfaceCounters.UNAVAILABLE)
+        ? OptionalLong.empty()
+        : OptionalLong.of(subtractCounters(first, last, InterfaceCounters::outputDiscards));
   }
 
   private static long subtractCounters(
@@ -113,8 +126,14 @@ public record PortTraffic(
     return computeShare(errorCount);
   }
 
-  public double computeDiscardRate() {
-    return computeShare(discardCount);
+  /** Returns the discarded share of the packets; empty if {@link #discardCount} is. */
+  public OptionalDouble computeDiscardRate() {
+    return discardCount.stream().mapToDouble(this::computeShare).findAny();
+  }
+
+  /** Returns whether discards were counted, and reach {@code minRate} of the packets. */
+  public boolean hasDiscardRate(double minRate) {
+    return computeDiscardRate().stream().anyMatch(rate -> rate >= minRate);
   }
 
   /** The packet counter may be unavailable or have wrapped, so jumbo frames give a lower bound. */

@@ -7,12 +7,16 @@ import io.waveline.detector.ports.LinkPorts;
 import io.waveline.detector.ports.PortTraffic;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PortLoadTest {
   private static final double SPEED_GBPS = 8;
   private static final long INTERVAL_MS = 20_000;
+
+  private OptionalLong discardCount = OptionalLong.of(0);
 
   @ParameterizedTest
   @CsvSource({
@@ -38,7 +42,16 @@ class PortLoadTest {
     assertThat(findState(0.3, utilization, onsetMs, impairedUntilMs)).isEqualTo(expectedState);
   }
 
-  private static PortState findState(
+  /** The interval has 2,000,000 packets. An empty count is one that was not measured. */
+  @ParameterizedTest
+  @CsvSource({", UNKNOWN", "0, SPARE_CAPACITY", "20, SPARE_CAPACITY", "300, DISCARDING"})
+  void findsSpareCapacityOnlyWithALowDiscardCountOfTheSuspectedQueue(
+      @Nullable Long count, PortState expectedState) {
+    discardCount = count == null ? OptionalLong.empty() : OptionalLong.of(count);
+    assertThat(findState(0.1, 0.1, 0, INTERVAL_MS)).isEqualTo(expectedState);
+  }
+
+  private PortState findState(
       double usualUtilization, double utilization, long onsetMs, long impairedUntilMs) {
     LinkPorts ports =
         new LinkPorts(
@@ -52,11 +65,12 @@ class PortLoadTest {
             0,
             0);
     return new PortLoad(ports, SPEED_GBPS, List.of(usualUtilization, 0.1), onsetMs)
-        .findState(impairedUntilMs);
+        .findState(impairedUntilMs, _ -> true);
   }
 
-  private static PortTraffic createTraffic(int directedLink, double utilization) {
+  private PortTraffic createTraffic(int directedLink, double utilization) {
     long octetCount = (long) (utilization * SPEED_GBPS / Byte.SIZE * 1e6 * INTERVAL_MS);
-    return new PortTraffic(directedLink, 0, INTERVAL_MS, octetCount, octetCount / 1000, 0, 0);
+    return new PortTraffic(
+        directedLink, 0, INTERVAL_MS, octetCount, octetCount / 1000, 0, discardCount);
   }
 }

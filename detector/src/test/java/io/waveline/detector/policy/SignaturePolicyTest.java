@@ -3,6 +3,7 @@ package io.waveline.detector.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.attribution.causes.ConnectionOverhead;
 import io.waveline.detector.policy.FaultEvidence.PortState;
 import io.waveline.detector.policy.FaultEvidence.Source;
@@ -15,6 +16,7 @@ import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SignaturePolicyTest {
@@ -31,6 +33,7 @@ class SignaturePolicyTest {
   private boolean mayBeUnexported;
   private int samplingInterval = 100;
   private PortState portState = PortState.UNKNOWN;
+  private List<Double> discardRates = List.of();
   private boolean hasRisenLoad;
   private boolean hasFlowSurge;
   private double affectedShare = 1;
@@ -406,6 +409,66 @@ class SignaturePolicyTest {
     assertThat(findAlarmWindow()).hasValue(4);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void raisesNoAlarmForLossThatThePortsDiscardsExplain(boolean isHost) {
+    setHostLoss();
+    isHostLink = isHost;
+    heavyLossEvidence = 100;
+    portState = PortState.DISCARDING;
+    discardRates = List.of(0.01);
+    assertThat(findAlarmWindow()).isEmpty();
+    discardRates = List.of(0.0002);
+    assertThat(findAlarmWindow()).isPresent();
+    heavyLossEvidence = 0;
+    samplingInterval = 1;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void needsDiscardsInBothDirectionsToDoubtLossInBoth() {
+    symptom = Symptom.LOSS;
+    directionEvidence = 100;
+    portState = PortState.DISCARDING;
+    discardRates = List.of(0.01);
+    assertThat(findAlarmWindow()).isPresent();
+    discardRates = List.of(0.01, 0.01);
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void spareCapacityDoesNotRuleOutTheBriefDelayOfBursts() {
+    delayMs = 0.3;
+    assertThat(findAlarmWindow()).isEmpty();
+    portState = PortState.SPARE_CAPACITY;
+    assertThat(findAlarmWindow()).isEmpty();
+    symptom = Symptom.REDUCED_RATE;
+    msPerMegabyte = 2;
+    assertThat(findAlarmWindow()).isEmpty();
+    msPerMegabyte = 20;
+    assertThat(findAlarmWindow()).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNKNOWN", "PENDING", "SPARE_CAPACITY"})
+  void raisesNoAlarmForADelayThatTheHostsStackCanAdd(PortState state) {
+    isHostLink = true;
+    similarQueueWeight = 0;
+    portState = state;
+    assertThat(findAlarmWindow()).isPresent();
+    delayMs = 1.07;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W69", message = "alarm for a slow stack")
+  void raisesNoAlarmForTheDelayOfAHostsStackInAnUnsampledExport() {
+    isHostLink = true;
+    samplingInterval = 1;
+    delayMs = 0.55;
+    assertThat(findAlarmWindow()).as("alarm for a slow stack").isEmpty();
+  }
+
   private void setHostLoss() {
     isHostLink = true;
     symptom = Symptom.LOSS;
@@ -451,6 +514,7 @@ class SignaturePolicyTest {
             mayBeUnexported,
             samplingInterval,
             portState,
+            discardRates,
             hasRisenLoad,
             hasFlowSurge),
         new FaultEvidence.Flows(

@@ -62,7 +62,7 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
     return isEvident() && fit.impairment().getValue(BLOCKING) > 0;
   }
 
-  boolean hasPreciseDurations() {
+  public boolean hasPreciseDurations() {
     return flows.listFlows().stream().anyMatch(flow -> !flow.hasCoarseDuration());
   }
 

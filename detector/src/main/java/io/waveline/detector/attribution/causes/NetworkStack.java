@@ -22,6 +22,12 @@ import java.util.Optional;
 public final class NetworkStack implements Cause {
   private static final double MAX_INTERRUPT_DELAY_MS = 0.45;
 
+  /** A fit can overstate a brief delay by one tick of millisecond timestamps. */
+  private static final double MAX_FIT_ERROR_MS = 1;
+
+  /** The longest fitted delay that the stack can add to all flows. */
+  public static final double MAX_BRIEF_DELAY_MS = MAX_INTERRUPT_DELAY_MS + MAX_FIT_ERROR_MS;
+
   /** A full ring of 4,096 packets, at 160,000 packets a second. */
   private static final double MAX_RING_DELAY_MS = 25;
 
@@ -66,7 +72,8 @@ public final class NetworkStack implements Cause {
     boolean isBrief =
         fault.getSymptom() == Symptom.LATENCY
             && impairment.getValue(DELAY_MS)
-                <= MAX_INTERRUPT_DELAY_MS + (isNewTraffic ? 1 : Math.min(1, resolutionMs));
+                <= MAX_INTERRUPT_DELAY_MS
+                    + (isNewTraffic ? MAX_FIT_ERROR_MS : Math.min(MAX_FIT_ERROR_MS, resolutionMs));
     if (!input.isHostLink() || !(isBrief || isReceiveQueue(impairment))) {
       return Optional.empty();
     }

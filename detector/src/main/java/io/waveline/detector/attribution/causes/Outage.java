@@ -11,6 +11,7 @@ import io.waveline.detector.attribution.model.FlowSelection;
 import io.waveline.detector.attribution.model.Impairment;
 import io.waveline.detector.attribution.model.Mechanism;
 import io.waveline.detector.attribution.model.Scope;
+import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.detector.attribution.sample.Recurrence;
 import java.util.stream.Stream;
 
@@ -48,6 +49,17 @@ public record Outage(Fit fit, Recurrence recurrence) {
     return impairment.isIntermittent() && impairment.getValue(RESUMED_SHARE) < 0.5
         ? Double.NEGATIVE_INFINITY
         : -NEW_CONNECTIONS_EVIDENCE;
+  }
+
+  /**
+   * Returns whether {@code fault} blocks flows in a way that no queue imitates. In coarse
+   * durations, a queue's delay also fits a stall, so most evidence must be in unanswered attempts.
+   */
+  public static boolean isDistinct(LinkFault fault) {
+    return fault.blocksFlows()
+        && (fault.hasPreciseDurations()
+            || fault.averageOverSlowFlows(flow -> flow.hasTrait(LinkFlow.UNANSWERED) ? 1 : 0)
+                > 0.5);
   }
 
   static Outage fitFlows(FlowSelection flows) {
