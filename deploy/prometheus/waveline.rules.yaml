@@ -73,7 +73,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Receiver {{ $labels.receiver }} has not confirmed alarm or advisory events.
+          summary: Receiver {{ $labels.receiver }} has not confirmed its notifications.
       - alert: WavelineDrainDidNotHelp
         expr: max by (job) (waveline_drained_links{result="not_helped"} unless on (job, instance) waveline_ready == 0) > 0
         for: 5m

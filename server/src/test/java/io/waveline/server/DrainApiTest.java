@@ -85,6 +85,19 @@ class DrainApiTest {
   }
 
   @Test
+  void countsAnUndeliveredGrantAsPendingAndFailed() throws Exception {
+    cluster.publishWindow(windowIndex++);
+    webhook.stop(0);
+
+    requestDrain("T-1", "core1", new Safety(true, "Enough remains."));
+
+    assertThat(cluster.get("/metrics").body())
+        .containsPattern("pending_events\\{receiver=\"hook\"} [12]\\.0");
+    waitUntil(
+        () -> !cluster.get("/metrics").body().contains("failures_total{receiver=\"hook\"} 0.0"));
+  }
+
+  @Test
   void refusesAnUnsafeDrainAndOneBeyondTheBudget() throws Exception {
     cluster.publishWindow(windowIndex++);
     assertRefusal(

@@ -253,6 +253,39 @@ public class FeedDeliveryTest {
   }
 
   @Test
+  void resolvesAnEndedAlertOfAKindThatIsSwitchedOff() throws Exception {
+    String address = "127.0.0.1:" + TestCluster.findFreePorts(1).getFirst();
+    Process alertmanager = startAlertmanager(address);
+    String receivers =
+        "receivers: [{name: pager, type: alertmanager, advisories: false, monitoring: false, url: 'http://%s'}]"
+            .formatted(address);
+    try (TestCluster cluster = new TestCluster(directory, 1, receivers).start(0)) {
+      cluster.publishWindow(0, raise("core1"));
+      waitUntil(() -> listFiringEvents(cluster, address).size() == 1);
+      cluster.stopNode(0);
+      String alert =
+          """
+          {"labels": {"alertname": "%s", "cluster": "test"}, "annotations": {"event": "ended"}}""";
+      cluster.send(
+          HttpRequest.newBuilder(URI.create("http://" + address + "/api/v2/alerts"))
+              .header("Content-Type", "application/json")
+              .POST(
+                  HttpRequest.BodyPublishers.ofString(
+                      "[%s,%s]"
+                          .formatted(
+                              alert.formatted("WavelineAdvisory"),
+                              alert.formatted("WavelineMonitoringGap")))));
+      assertThat(listFiringEvents(cluster, address)).contains("ended");
+
+      cluster.start(0);
+
+      waitUntil(() -> !listFiringEvents(cluster, address).contains("ended"));
+    } finally {
+      alertmanager.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
   void firesNoClosedAlarmInAnAlertmanagerThatCatchesUp() throws Exception {
     String address = "127.0.0.1:" + TestCluster.findFreePorts(1).getFirst();
     try (TestCluster cluster = createCluster(address).start(0)) {

@@ -6,7 +6,6 @@ import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.views.DrainView;
 import io.waveline.window.drain.Drain;
-import java.io.Closeable;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.util.List;
@@ -15,7 +14,7 @@ import java.util.List;
  * Sends the present state of each changed drain to a webhook, at least once. States that a drain
  * has left are not sent, so a receiver that returns from an outage acts on no obsolete grant.
  */
-public final class DrainDelivery implements Closeable {
+public final class DrainDelivery implements Delivery {
   private static final int MAX_DRAINS_PER_REQUEST = 100;
 
   private final NodeAccess node;
@@ -39,6 +38,21 @@ public final class DrainDelivery implements Closeable {
     DrainDelivery delivery = new DrainDelivery(node, receiver, clusterId);
     delivery.loop.startWithStateListener();
     return delivery;
+  }
+
+  @Override
+  public String getReceiverName() {
+    return receiver.getName();
+  }
+
+  @Override
+  public long countPendingEvents(ClusterState state) {
+    return state.getDrains().listDrains(state.getDeliveryCursor(cursorKey)).size();
+  }
+
+  @Override
+  public long getFailureCount() {
+    return loop.getFailureCount();
   }
 
   @Override

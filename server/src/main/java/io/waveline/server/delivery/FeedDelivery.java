@@ -9,7 +9,6 @@ import io.waveline.server.views.Feed;
 import io.waveline.server.views.RestoreEvent;
 import io.waveline.window.verdict.AlarmEvent;
 import io.waveline.window.verdict.FeedEvent;
-import java.io.Closeable;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Instant;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * log advances only after it has confirmed them. Another node resumes at the cursor, so an event
  * may be repeated but is never skipped.
  */
-public final class FeedDelivery implements Closeable {
+public final class FeedDelivery implements Delivery {
   private static final int MAX_EVENTS_PER_REQUEST = 100;
 
   private final NodeAccess node;
@@ -74,10 +73,12 @@ public final class FeedDelivery implements Closeable {
     return delivery;
   }
 
+  @Override
   public String getReceiverName() {
     return receiver.getName();
   }
 
+  @Override
   public long countPendingEvents(ClusterState state) {
     FeedOffsets offsets = feed.getOffsets(state);
     return offsets.getEventCount()
@@ -85,6 +86,7 @@ public final class FeedDelivery implements Closeable {
         + listPendingRestores(state).size();
   }
 
+  @Override
   public long getFailureCount() {
     return loop.getFailureCount();
   }

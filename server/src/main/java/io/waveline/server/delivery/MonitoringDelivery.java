@@ -8,7 +8,6 @@ import io.waveline.server.monitoring.Monitoring;
 import io.waveline.server.monitoring.StatusFilter;
 import io.waveline.server.views.Feed;
 import io.waveline.server.views.RestoreEvent;
-import java.io.Closeable;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Instant;
@@ -24,7 +23,7 @@ import java.util.stream.Stream;
  * afterwards, so every leader knows whether the receiver may have processed an unconfirmed request.
  * A cursor is the change count times the number of statuses, plus the index of the status.
  */
-public final class MonitoringDelivery implements Closeable {
+public final class MonitoringDelivery implements Delivery {
   private static final List<Monitoring.Status> STATUSES =
       List.of(Monitoring.Status.OK, Monitoring.Status.DEGRADED, Monitoring.Status.NONE);
 
@@ -66,6 +65,21 @@ public final class MonitoringDelivery implements Closeable {
     MonitoringDelivery delivery = new MonitoringDelivery(node, receiver, clusterId);
     delivery.loop.start();
     return delivery;
+  }
+
+  @Override
+  public String getReceiverName() {
+    return receiver.getName();
+  }
+
+  @Override
+  public long countPendingEvents(ClusterState state) {
+    return state.getDeliveryCursor(cursorKey) < getTargetCursor(state) ? 1 : 0;
+  }
+
+  @Override
+  public long getFailureCount() {
+    return loop.getFailureCount();
   }
 
   @Override

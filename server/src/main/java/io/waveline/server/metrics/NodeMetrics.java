@@ -10,7 +10,7 @@ import io.waveline.consensus.peer.Channel;
 import io.waveline.consensus.peer.PeerMessenger;
 import io.waveline.relay.Relay;
 import io.waveline.server.NodeAccess;
-import io.waveline.server.delivery.FeedDelivery;
+import io.waveline.server.delivery.Delivery;
 import io.waveline.server.monitoring.ClusterMonitoring;
 import io.waveline.server.monitoring.ExpiredRouteFeed;
 import io.waveline.window.verdict.SkipReason;
@@ -33,7 +33,7 @@ public final class NodeMetrics {
 
   private final NodeAccess node;
   private final Path dataDirectory;
-  private final List<FeedDelivery> deliveries = new CopyOnWriteArrayList<>();
+  private final List<Delivery> deliveries = new CopyOnWriteArrayList<>();
   private volatile @Nullable Relay relay;
 
   public NodeMetrics(NodeAccess node, Path dataDirectory) {
@@ -41,7 +41,7 @@ public final class NodeMetrics {
     this.dataDirectory = dataDirectory;
   }
 
-  public void addDelivery(FeedDelivery delivery) {
+  public void addDelivery(Delivery delivery) {
     deliveries.add(delivery);
   }
 
@@ -77,24 +77,24 @@ public final class NodeMetrics {
     collectExpiredFeeds(metrics, analyzer.getState());
     PipelineMetrics.collect(metrics, analyzer.getPipeline().getStatistics());
     deliveries.stream()
-        .collect(Collectors.groupingBy(FeedDelivery::getReceiverName))
+        .collect(Collectors.groupingBy(Delivery::getReceiverName))
         .forEach(
             (receiver, feeds) -> collectDelivery(metrics, analyzer.getState(), receiver, feeds));
     return metrics;
   }
 
   private static void collectDelivery(
-      MetricSet metrics, ClusterState state, String receiver, List<FeedDelivery> feeds) {
+      MetricSet metrics, ClusterState state, String receiver, List<Delivery> feeds) {
     metrics.addGauge(
         "waveline_delivery_pending_events",
-        "Alarm and advisory events that a receiver has not confirmed.",
+        "Events, drains and changes of the monitoring status that a receiver has not confirmed.",
         feeds.stream().mapToLong(feed -> feed.countPendingEvents(state)).sum(),
         "receiver",
         receiver);
     metrics.addCounter(
         "waveline_delivery_failures",
         "Failed attempts of this node to deliver events.",
-        feeds.stream().mapToLong(FeedDelivery::getFailureCount).sum(),
+        feeds.stream().mapToLong(Delivery::getFailureCount).sum(),
         "receiver",
         receiver);
   }

@@ -17,13 +17,10 @@ import io.waveline.runtime.system.SystemRuntime;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.PidFile;
 import io.waveline.server.config.NodeSettings;
-import io.waveline.server.delivery.DrainDelivery;
-import io.waveline.server.delivery.FeedDelivery;
-import io.waveline.server.delivery.MonitoringDelivery;
+import io.waveline.server.delivery.Delivery;
 import io.waveline.server.delivery.Receiver;
 import io.waveline.server.http.HttpServer;
 import io.waveline.server.metrics.NodeMetrics;
-import io.waveline.server.views.Feed;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -134,15 +131,7 @@ public final class NodeServer implements Closeable {
     }
 
     for (Receiver receiver : receivers) {
-      if (receiver.isMonitoringEnabled()) {
-        resources.push(MonitoringDelivery.start(node, receiver, settings.config().clusterId()));
-      }
-      if (receiver.areDrainsEnabled()) {
-        resources.push(DrainDelivery.start(node, receiver, settings.config().clusterId()));
-      }
-      for (Feed feed : receiver.listFeeds()) {
-        FeedDelivery delivery =
-            FeedDelivery.start(node, receiver, feed, settings.config().clusterId());
+      for (Delivery delivery : Delivery.startAll(node, receiver, settings.config().clusterId())) {
         resources.push(delivery);
         metrics.addDelivery(delivery);
       }
