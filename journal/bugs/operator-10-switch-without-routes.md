@@ -13,7 +13,7 @@ alarm on the healthy sibling, and `doctor` blamed the hash.
 their ACK paths were still traced and took the blame. Making such a switch ambiguous instead was not tried, because it would change the traces
 of stored histories and leave every switch that needs no routes unknown for good.
 
-**Test.** `WrongInputsTest.blamesNoSiblingForAnUplinkOfARackWithoutRoutes` and
+**Test.** `WrongInputsTest.blamesNoAckLinkForFlowsWithoutARoute` and
 `UnknownRoutesTest.reportedUplinkDoesNotTraceAFlowOverASwitchThatNobodyHasStated`.
 
 **Cost.** A new fault on the uplinks of a switch without routes gets no alarm until its routes arrive.

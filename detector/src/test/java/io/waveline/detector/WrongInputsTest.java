@@ -187,25 +187,21 @@ class WrongInputsTest {
         .endsWith("RECOVERED");
   }
 
+  /** The stalled flows share an ACK link, but the fault may be on their unknown data paths. */
   @Test
-  void blamesNoSiblingForAnUplinkOfARackWithoutRoutes() {
-    fabric.runWindows(12, HEALTHY).runWindows(6, WrongInputsTest::stallUpwardFlow);
-    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
-
-    fabric.setRackRoutesStated(2, false);
+  void blamesNoAckLinkForFlowsWithoutARoute() {
+    fabric.runWindows(12, HEALTHY).setRackRoutesStated(2, false);
     IntStream.range(0, TestFabric.SPINE_COUNT)
         .forEach(spine -> fabric.setSpineRouteStated(spine, 2, true));
-    fabric.runWindows(3, WrongInputsTest::stallUpwardFlow);
-    // The switch reorders its uplinks, and the flows that stalled on the faulty one stay stalled.
-    fabric.reversedRack = 2;
+    fabric.runWindows(3, HEALTHY);
+
     fabric.runWindows(
-        6,
+        12,
         flow ->
             flow.isStalled =
-                flow.source / TestFabric.HOSTS_PER_RACK == 2
-                    && flow.sendsDataOver(TestFabric.getUplinkId(2, 2)));
+                flow.source / TestFabric.HOSTS_PER_RACK == 2 && flow.sendsAcksOver(UPLINK));
 
-    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+    assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.waveline.fabric;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.forwarding.CompactedFeed;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.forwarding.RoutingView;
@@ -68,6 +69,20 @@ final class TakeoverTest {
 
     assertThat(List.of(isUnknownAt(10_000), isUnknownAt(10_001), isUnknownAt(20_000)))
         .containsExactly(false, true, true);
+  }
+
+  /** The standby's input lacks its first lines, so its change of s1 looks like a plain table. */
+  @Test
+  @ExpectedFailure(bug = "resumed-standby", message = "t1 is unknown")
+  void switchThatAResumedStandbyHasNotStatedIsUnknown() throws IOException {
+    takeOver(false, formatSnapshot(1_000), 10_000);
+    CompactedFeed standby = new CompactedFeed(/* replacesTables= */ false);
+    standby.addBatch(parseLines(CHANGE.replace("t1", "s1"), 13_000));
+    standby.recordStandby();
+
+    commitBatch(standby.createTakeover(10_000));
+
+    assertThat(isUnknownAt(13_000)).as("t1 is unknown").isTrue();
   }
 
   @Test
