@@ -30,12 +30,13 @@ public final class Advisories {
         .filter(link -> link != Topology.NONE);
   }
 
-  /** Returns the switches of the pending and open advisories that recent windows have proposed. */
+  /** Returns the switches of the confirmed advisories that recent windows have proposed. */
   public IntStream listFailingSwitches(Topology topology) {
     return entries.stream()
         .filter(
             advisory ->
                 advisory.proposedSubject.cause() == AdvisoryCause.SWITCH
+                    && advisory.isConfirmed()
                     && advisory.wasProposedWithin(RECENT_WINDOW_COUNT))
         .mapToInt(advisory -> topology.findDevice(advisory.proposedSubject.device()))
         .filter(device -> device != Topology.NONE && !topology.isHost(device));

@@ -86,6 +86,11 @@ final class Advisory {
         : subject.containsLink(proposal.linkId()) || proposed.containsLink(leadingLinkId);
   }
 
+  /** Returns whether the advisory is open, or more than one window has proposed its subject. */
+  boolean isConfirmed() {
+    return isOpen || repeatCount >= MIN_PROPOSAL_COUNT;
+  }
+
   /** Returns whether one of the last {@code windowCount} windows had a proposal. */
   boolean wasProposedWithin(int windowCount) {
     return unsupportedWindowCount <= windowCount;
