@@ -16,7 +16,9 @@ still failed: both nodes stayed ready, but the rest did not hold one whole windo
 next one must leave as much free as the uncommitted ones take. It failed a third time, because committed windows shared one file with the
 incomplete next one. A new file now takes at most an eighth of the free space.
 
-**Remaining.** The reserve must hold one window of this node's records. With the default, that is about 400 MiB.
+With all of this, four runs of the original case published the backlog after 8, 10, 13 and 73 s, on a loaded machine. The slow run was not examined.
+
+**Remaining.** The reserve must hold one window of this node's records. By calculation, the default suffices for about 400 MiB.
 
 **Rejected.** With all of `min_free_mib` as the reserve, a node whose raw records are limited by that setting has no room for any spool. Without the
 second bound, the same holds for any disk that has less free space than the reserve.
