@@ -83,6 +83,9 @@ final class TrafficShift {
       replacementGains.forEach((Integer link, Double gbps) -> addChange(link, share * gbps));
       followUpward();
       followDownward();
+      if (topology.isHost(device)) {
+        addLocalTraffic(neighbor);
+      }
     }
   }
 
@@ -182,11 +185,52 @@ final class TrafficShift {
   /** Returns the share of the traffic of the hosts of {@code rack} that crosses its uplinks. */
   private double estimateUplinkShare(int rack, int hostDirection) {
     double uplinkGbps = fabric.loads.sumUplinkGbps(rack, hostDirection);
-    double hostGbps =
-        Arrays.stream(fabric.loads.listLinks(rack, -1))
-            .mapToDouble(downlink -> fabric.loads.getLoadGbps(downlink ^ hostDirection ^ 1))
-            .reduce(0, Double::sum);
+    double hostGbps = sumHostGbps(rack, hostDirection, _ -> true);
     return !fabric.isWorstCase && uplinkGbps < hostGbps ? uplinkGbps / hostGbps : 1;
+  }
+
+  private double sumHostGbps(int rack, int hostDirection, IntPredicate isCountedHost) {
+    return Arrays.stream(fabric.loads.listLinks(rack, -1))
+        .filter(downlink -> isCountedHost.test(topology.getTargetDevice(downlink)))
+        .mapToDouble(downlink -> fabric.loads.getLoadGbps(downlink ^ hostDirection ^ 1))
+        .reduce(0, Double::sum);
+  }
+
+  /**
+   * A host's traffic with the other hosts of {@code rack} crosses that switch's uplinks, once it
+   * takes a cable to a switch that those hosts lack.
+   */
+  private void addLocalTraffic(int rack) {
+    int[] newSwitches =
+        replacementGains
+            .keySet()
+            .intStream()
+            .map(link -> topology.getTargetDevice(link & ~1))
+            .toArray();
+    int peerDirection = direction ^ 1;
+    double peerGbps =
+        sumHostGbps(
+            rack,
+            peerDirection,
+            host ->
+                !Arrays.stream(newSwitches).allMatch(other -> topology.isAttached(host, other)));
+    double localGbps =
+        sumHostGbps(rack, peerDirection, _ -> true)
+            - fabric.loads.sumUplinkGbps(rack, peerDirection);
+    double gbps =
+        Math.min(
+            Math.min(peerGbps, localGbps),
+            fabric.isWorstCase
+                ? movedGbps
+                : movedGbps * (1 - estimateUplinkShare(rack, direction)));
+    int[] uplinks =
+        Arrays.stream(fabric.loads.listLinks(rack, 1))
+            .filter(uplink -> fabric.isCarrying.test(uplink >> 1))
+            .toArray();
+    double[] shares = fabric.loads.computeEvenShares(uplinks);
+    for (int index = 0; gbps > 0 && index < uplinks.length; index++) {
+      upperGains.mergeDouble(uplinks[index] ^ peerDirection, gbps * shares[index], Double::sum);
+    }
   }
 
   private void addChange(int directedLink, double gbps) {

@@ -40,8 +40,8 @@ final class DrainGrantPropertyTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  // In this seed, much traffic goes to a rack without stated routes.
-  @ValueSource(ints = 2022)
+  // Much traffic goes to a rack without stated routes, or from a dual-homed host to its own rack.
+  @ValueSource(ints = {2022, 3055})
   void noGrantDisconnectsAHostOrFillsALink(int seed) {
     random = createRandom(seed);
     fabric = new RandomFabric(random, random.nextDouble(0.3, 0.8));
