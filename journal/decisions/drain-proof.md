@@ -41,7 +41,8 @@ Nine of the twelve lost requests are cables whose sibling would be at 67 to 79% 
 window that ends after the request.
 
 On a712c322, 9 of the test's 40 seeds got a grant that filled a link. Of 120 fresh seeds, one still did here (2022): the load of a rack
-without stated routes did not reach the tiers above. It now takes all of that rack's uplinks.
+without stated routes did not reach the tiers above. It now takes all of that rack's uplinks. Of 100 more, one did too (3055): a dual-homed host's traffic
+with its own rack crosses that rack's uplinks once it uses its other switch. Both seeds are in the test, and the table above is unchanged by their fixes.
 
 On the full topology with 0.25 records a second for each host, the advice took 280 of 1,118 profiler samples of the localizer's rounds, against 62 of 907
 before. That is one run of 14 windows for each version, on a busy machine.
