@@ -23,6 +23,7 @@ Both of these were rejected on paper.
 
 The watchlist's section has version 8. If a host's switches differ, a fault that slows only what the host sends gets an advisory with both cables, and no alarm.
 With 10 ms of delay in both directions on 48 cables, and whole seconds on half of the switches, the alarms rose from 30 to 36 and the named faults from 40 to 47. Events on healthy cables fell from 6 to 0.
+In dual-homed and bundled fabrics with like exporters, six paired runs on fresh seeds, two of them under packet sampling, named 38 of 46 faults before and after.
 
 ## Test
 
