@@ -6,7 +6,7 @@ Found by an independent model testing the FRR fabric. After the right `switch` a
 
 **Fix.** An empty sample loses to the unknown cause. Durations without a symptom raise no alarm. `FailingSwitch` withholds any conclusion whose slow flows a recently proposed switch accounts for, unless the link has slow flows that avoid the switch or a higher rate.
 
-**What failed.** Of two switches that explain each other, the one with more slow flows was kept at first. A dead switch does not meter its own flows, so its partner won. The higher rate now decides.
+**What failed.** Of two switches that explain each other, the one with more slow flows was kept at first. A dead switch does not meter its own flows, so its partner won. The higher rate now decides. A switch that only one window had proposed withheld the `link_set` of a real fault in the scenario `mice`, so it takes two.
 
 **Cost.** A milder fault on the paths of a failing switch is named only if a tenth of its slow flows avoid that switch.
 

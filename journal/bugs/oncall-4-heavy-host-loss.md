@@ -8,8 +8,8 @@ Found by an independent model testing the FRR fabric. 5% loss got its alarm in 2
 
 **What failed.**
 
-- The first version raised false alarms for idle timeouts of 117 to 209 ms, on three hosts in one of five runs with 550 host events. A series must now also beat one fixed wait, and a fit of one timeout in most flows is excluded.
-- Requiring the series never to fit worse than a fixed wait withheld the alarm for 20% loss on real TCP. It may now lose by 20 nats.
+- The first version raised false alarms for idle timeouts of 117 to 209 ms, on three hosts in one of five runs with 550 host events. There is now no alarm if one fixed wait beats the series, and a fit of one timeout in most flows is excluded.
+- Requiring the series to beat a fixed wait withheld the alarm for 20% loss on real TCP, where it loses by up to 7 nats. The idle timeouts mostly won by over 50, so the limit is 20.
 - The wide spread of the new model fitted what is left after a slow host's factor is divided out, and raised an alarm for a host that waits 600 ms. That fit now counts as model error.
 - A queue that may spare some flows fitted real loss of 30% within 35 nats. The comparison is now with a queue that delays all flows.
 - The new model broke tests of packet sampling and of 35 ms timeouts, so it applies to neither.

@@ -32,6 +32,9 @@ public final class QueueLoss {
 
   private static final double DECISIVE_EVIDENCE = 9;
 
+  /** One timeout in each phase of a connection fits loss of a fifth within this many nats. */
+  private static final double FIXED_WAIT_MARGIN = 20;
+
   /** The few round trips of a small flow then take as long as the shortest distinct timeout. */
   private static final double MIN_LONG_DELAY_MS = PathImpairments.MIN_DISTINCT_TIMEOUT_MS / 4;
 
@@ -104,9 +107,9 @@ public final class QueueLoss {
   }
 
   /**
-   * Returns the evidence in nats for repeated timeouts in most flows against one fixed wait or,
-   * once that is ruled out, against a standing queue with as long a delay. It is 0 if the fault has
-   * fewer timeouts.
+   * Returns the evidence in nats for repeated timeouts in most flows: against one fixed wait if
+   * that clearly fits better, and otherwise against a standing queue with as long a delay. It is 0
+   * if the fault has fewer timeouts.
    */
   public static double computeBackoffEvidence(LinkFault fault) {
     if (!fault.hasTimeoutsInMostFlows()) {
@@ -118,7 +121,7 @@ public final class QueueLoss {
         STANDING_QUEUE.withRange(ARBITRARY_SHARE, 0, fit.impairment().getValue(ARBITRARY_SHARE));
     Fit wait = flows.refineFit(FIXED_WAIT, fit, TIMEOUT_RATE, TIMEOUT_GROWTH);
     double waitEvidence = flows.compareLikelihoods(fit, wait);
-    return waitEvidence < DECISIVE_EVIDENCE
+    return waitEvidence < -FIXED_WAIT_MARGIN
         ? waitEvidence
         : flows.compareLikelihoods(fit, flows.refineFit(queue, flows.fitMechanism(LONG_DELAY)));
   }
