@@ -6,7 +6,7 @@
 
 **Cause.** The verification read contents at the offsets in memory. Only a start read the headers, and it stops at the first bad one.
 
-**Fix.** `SegmentLog.verifyFile` also scans the file as a start would. Entries that the scan does not reach count as missing and are fetched again, and the file gets no further entries.
+**Fix.** `SegmentLog.verifyFile` also scans the file as a start would. Entries that the scan does not reach are appended again from their own content, and the file gets no further entries. The first fix had them fetched from peers, which caused [recheck-7](recheck-7-verify-hides-readable-segments.md).
 
 **Rejected.** Rewriting the header in place can corrupt a file that retention is recycling at that moment.
 

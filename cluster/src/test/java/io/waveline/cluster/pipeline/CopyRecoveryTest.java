@@ -912,6 +912,21 @@ class CopyRecoveryTest {
     assertThat(cluster.verifyWindow(0, 1).status()).isEqualTo(Verification.Status.MATCH);
   }
 
+  @Test
+  void soleAnalyzerRewritesTheSegmentsBehindADamagedHeader() throws IOException {
+    PipelineCluster cluster = new PipelineCluster(1);
+    publishWindows(cluster);
+    damageSegmentFiles(cluster, 0, "header");
+    verifyDisk(cluster, 0);
+    assertThat(cluster.getAnalyzer(0).getControlLog().findUnrepairedDamage()).isEmpty();
+
+    cluster.getMachine(0).cutPower();
+    cluster.startNode(0);
+    cluster.waitUntil(() -> cluster.getAnalyzer(0).isReady());
+
+    assertThat(cluster.verifyWindow(0, 1).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"header", "content", "truncation"})
   void verificationFailsWhileAnAbsentMemberHasTheOnlyGoodCopy(String damage) throws IOException {

@@ -90,6 +90,10 @@ final class SegmentCopies implements CopyStore {
 
   @Override
   public Optional<String> findUnrepairedDamage() {
+    if (dataLog.hasUnscannedSegments() || indexLog.hasUnscannedSegments()) {
+      return Optional.of(
+          "a segment file on this disk has a damaged header, and its segments cannot be written again");
+    }
     return unaskedIds.isEmpty() || !(dataLog.hasDamage() || indexLog.hasDamage())
         ? Optional.empty()
         : Optional.of(

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +81,7 @@ final class SegmentLog {
   private final Map<SegmentId, Entry> entries = new LinkedHashMap<>();
   private final Set<SegmentId> unreadableIds = new HashSet<>();
 
-  /** The unreadable entries behind a damaged header. Their content is readable until a restart. */
+  /** The entries behind a damaged header. Their content is readable until a restart. */
   private final Set<Entry> unscannedEntries = new HashSet<>();
 
   private final Set<SegmentId> duplicateFragmentIds = new HashSet<>();
@@ -206,9 +207,7 @@ final class SegmentLog {
     loop.offloadIo(
         () -> Optional.of(entry.file().readContent(entry)),
         content -> {
-          if (!unscannedEntries.contains(entry)) {
-            unreadableIds.remove(id);
-          }
+          unreadableIds.remove(id);
           onResult.accept(content);
         },
         failure -> {
@@ -241,10 +240,10 @@ final class SegmentLog {
           int addedCount = 0;
           verified.forEach(unscannedEntries::remove);
           for (Entry entry : verified.stream().filter(this::isCurrent).toList()) {
-            if (entry.getEndOffset() > scan.scannedBytes()) {
-              unscannedEntries.add(entry);
-            }
-            if (!scan.unreadable().contains(entry) && !unscannedEntries.contains(entry)) {
+            if (!scan.unreadable().contains(entry)) {
+              if (entry.getEndOffset() > scan.scannedBytes()) {
+                unscannedEntries.add(entry);
+              }
               unreadableIds.remove(entry.id());
             } else if (markUnreadable(entry)) {
               addedCount++;
@@ -253,9 +252,31 @@ final class SegmentLog {
           if (addedCount > 0) {
             LOG.warn("{} has {} torn, corrupt or unreadable segments", file.getPath(), addedCount);
           }
-          onFinished.run();
+          rewriteEntries(
+              verified.stream().filter(unscannedEntries::contains).toList().iterator(), onFinished);
         },
         _ -> onFinished.run());
+  }
+
+  /** Appends the content of each entry again, so that a start finds it. */
+  private void rewriteEntries(Iterator<Entry> remaining, Runnable onFinished) {
+    if (!remaining.hasNext()) {
+      onFinished.run();
+      return;
+    }
+    SegmentId id = remaining.next().id();
+    Runnable rewriteRest = () -> rewriteEntries(remaining, onFinished);
+    read(
+        id,
+        content ->
+            content.ifPresentOrElse(
+                bytes -> append(new Content(id, List.of(bytes), 0), _ -> rewriteRest.run()),
+                rewriteRest));
+  }
+
+  /** Returns whether a start would lose a segment that could not be written again. */
+  boolean hasUnscannedSegments() {
+    return unscannedEntries.stream().anyMatch(this::isCurrent);
   }
 
   /** A start would not find the entries that are appended behind a damaged header. */
