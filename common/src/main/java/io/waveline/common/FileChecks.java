@@ -27,6 +27,12 @@ public final class FileChecks {
     return readAttributes(path, options).filter(BasicFileAttributes::isDirectory).isPresent();
   }
 
+  public static boolean isSymbolicLink(Path path) throws IOException {
+    return readAttributes(path, LinkOption.NOFOLLOW_LINKS)
+        .filter(BasicFileAttributes::isSymbolicLink)
+        .isPresent();
+  }
+
   private static Optional<BasicFileAttributes> readAttributes(Path path, LinkOption... options)
       throws IOException {
     try {

@@ -15,7 +15,7 @@ public final class PartialFile implements Closeable {
 
   /** If {@code file} is a symbolic link, its target is replaced. */
   public PartialFile(Path file) throws IOException {
-    target = FileChecks.exists(file) ? file.toRealPath() : file;
+    target = resolveLinks(file);
     // Runs can overlap, so each writes a file of its own.
     path = Path.of(target + "." + UUID.randomUUID() + ".partial");
   }
@@ -48,6 +48,15 @@ public final class PartialFile implements Closeable {
   @Override
   public void close() throws IOException {
     Files.deleteIfExists(path);
+  }
+
+  private static Path resolveLinks(Path file) throws IOException {
+    if (FileChecks.exists(file)) {
+      return file.toRealPath();
+    }
+    return FileChecks.isSymbolicLink(file)
+        ? resolveLinks(file.resolveSibling(Files.readSymbolicLink(file)))
+        : file;
   }
 
   private static void syncPath(Path path) throws IOException {

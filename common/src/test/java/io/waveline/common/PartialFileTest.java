@@ -26,4 +26,17 @@ class PartialFileTest {
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(target)))
         .isEqualTo("rw-------");
   }
+
+  @Test
+  void createsTheAbsentTargetOfALink(@TempDir Path directory) throws IOException {
+    Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("target"));
+
+    try (PartialFile file = new PartialFile(link)) {
+      Files.writeString(file.getPath(), "first");
+      PartialFile.replaceTargets(file);
+    }
+
+    assertThat(link).isSymbolicLink();
+    assertThat(directory.resolve("target")).hasContent("first");
+  }
 }

@@ -101,10 +101,10 @@ public final class Backup {
   public static ClusterState extractArchive(InputStream input, Disk disk, long nowMs)
       throws IOException {
     try (ZipInputStream archive = new ZipInputStream(input)) {
-      byte[] snapshot =
-          readSnapshot(archive)
-              .orElseThrow(
-                  () -> new InvalidInputException("the file was not written by 'waveline backup'"));
+      if (!openStateEntry(archive)) {
+        throw new InvalidInputException("the file was not written by 'waveline backup'");
+      }
+      byte[] snapshot = archive.readAllBytes();
       ClusterState state = decodeState(snapshot);
       Set<ContentHash> missing = state.getRetainedBlobs();
       BlobFiles files = new BlobFiles(disk);
@@ -132,13 +132,15 @@ public final class Backup {
    */
   public static boolean canReplace(InputStream input, ClusterState state, BlobSource blobs)
       throws IOException {
-    Optional<byte[]> snapshot;
+    boolean isBackup = false;
+    byte[] snapshot;
     try (ZipInputStream archive = new ZipInputStream(input)) {
-      snapshot = readSnapshot(archive);
+      isBackup = openStateEntry(archive);
+      snapshot = isBackup ? archive.readAllBytes() : new byte[0];
     } catch (ZipException | EOFException corruption) {
-      return true;
+      return isBackup;
     }
-    return snapshot.isPresent() && containsHistory(state, decodeState(snapshot.get()), blobs);
+    return isBackup && containsHistory(state, decodeState(snapshot), blobs);
   }
 
   private static boolean containsHistory(ClusterState state, ClusterState saved, BlobSource blobs)
@@ -165,11 +167,10 @@ public final class Backup {
     return window.equals(saved.getWindows().getTailEntry(index));
   }
 
-  private static Optional<byte[]> readSnapshot(ZipInputStream archive) throws IOException {
+  /** Returns false if {@code archive} does not begin like a backup. */
+  private static boolean openStateEntry(ZipInputStream archive) throws IOException {
     ZipEntry first = archive.getNextEntry();
-    return first != null && first.getName().equals(STATE_ENTRY)
-        ? Optional.of(archive.readAllBytes())
-        : Optional.empty();
+    return first != null && first.getName().equals(STATE_ENTRY);
   }
 
   /** Returns the command that {@link #extractArchive} has left on {@code disk}, if any. */
