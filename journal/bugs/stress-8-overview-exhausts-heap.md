@@ -8,4 +8,4 @@
 
 **Fix.** The overview, the cluster status and all lists are written to the connection through a buffer of 64 KiB.
 
-**Test.** `RequestLimitsTest.streamsALongResponseWithoutACopyOfIt`.
+**Test.** `RequestLimitsTest.streamsALongResponseWithoutACopyOfIt`. Its first form bounded the allocated bytes, which depend on the compiler's escape analysis. It now requires a response before the value has been read.

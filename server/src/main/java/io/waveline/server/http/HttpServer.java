@@ -80,8 +80,9 @@ public final class HttpServer implements Closeable {
               registerErrorHandlers(routes);
               registerProbes(routes, node);
               routes.before("/api/*", Requests::requireValidQuery);
-              routes.before("/api/*", new RequestLimits(Runtime.getRuntime().maxMemory()));
               routes.before("/api/*", new ScanLimiter(Runtime.getRuntime().availableProcessors()));
+              // A scan that waits must hold no permit that a status request needs.
+              routes.before("/api/*", new RequestLimits(Runtime.getRuntime().maxMemory()));
               routes.after("/api/*", ScanLimiter::finishScan);
               routes.get(
                   "/metrics",

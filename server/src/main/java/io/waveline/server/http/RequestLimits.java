@@ -17,7 +17,7 @@ import org.eclipse.jetty.server.Request;
 final class RequestLimits implements Handler {
   private static final Pattern LIST_PATH = Pattern.compile(".*/(windows|alarms|advisories)/*");
   private static final int HEAP_DIVISOR = 16;
-  private static final int MAX_WAITING_COUNT = 128;
+  static final int MAX_WAITING_COUNT = 128;
   private static final long WAIT_TIMEOUT_MS = 5_000;
 
   private final Limit backups;

@@ -33,7 +33,8 @@ final class ScanLimiter implements Handler {
     if (!context.method().equals(HandlerType.GET) || !SCAN_PATH.matcher(context.path()).matches()) {
       return;
     }
-    if (!permits.tryAcquire(WAIT_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
+    if (permits.getQueueLength() >= RequestLimits.MAX_WAITING_COUNT
+        || !permits.tryAcquire(WAIT_TIMEOUT_MS, TimeUnit.MILLISECONDS)) {
       throw new UnavailableException(
           "this node is serving its limit of %d reads of the topology; repeat the request"
               .formatted(maxCount));

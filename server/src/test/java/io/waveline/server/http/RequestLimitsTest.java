@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.javalin.Javalin;
 import io.javalin.http.NotFoundResponse;
 import io.waveline.common.Json;
-import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -105,28 +104,33 @@ class RequestLimitsTest {
     }
   }
 
+  /** The value cannot be read beyond its first megabyte until the client has a response. */
   @Test
+  @Timeout(120)
   void streamsALongResponseWithoutACopyOfIt() throws Exception {
     List<String> reasons = Collections.nCopies(10_000, "光".repeat(1_000));
-    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-    CompletableFuture<Long> allocatedBytes = new CompletableFuture<>();
+    CompletableFuture<Boolean> responseStarted = new CompletableFuture<>();
+    Iterable<String> value =
+        () ->
+            IntStream.range(0, reasons.size())
+                .mapToObj(index -> index < 300 || responseStarted.join() ? reasons.get(index) : "")
+                .iterator();
     Javalin server =
         Javalin.create(
-                config ->
-                    config.routes.get(
-                        "/",
-                        context -> {
-                          long initialBytes = threads.getCurrentThreadAllocatedBytes();
-                          Responses.streamJson(context, reasons);
-                          allocatedBytes.complete(
-                              threads.getCurrentThreadAllocatedBytes() - initialBytes);
-                        }))
+                config -> config.routes.get("/", context -> Responses.streamJson(context, value)))
             .start("127.0.0.1", 0);
     try (HttpClient client = HttpClient.newHttpClient()) {
-      assertThat(sendRequest(client, server, "/").get().body())
-          .isEqualTo(Json.MAPPER.writeValueAsString(reasons) + "\n");
-      assertThat(allocatedBytes.get()).isBetween(1L, 15_000_000L);
+      HttpResponse<String> response =
+          client.send(
+              HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port())).build(),
+              info -> {
+                responseStarted.complete(true);
+                return HttpResponse.BodyHandlers.ofString().apply(info);
+              });
+
+      assertThat(response.body().equals(Json.MAPPER.writeValueAsString(reasons) + "\n")).isTrue();
     } finally {
+      responseStarted.complete(false);
       server.stop();
     }
   }
