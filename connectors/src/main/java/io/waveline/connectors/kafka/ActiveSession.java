@@ -63,10 +63,7 @@ final class ActiveSession {
     settings = config.resolveAdmissionSettings();
     merger =
         new PartitionMerger(
-            start.offsets(),
-            start.releasedUs(),
-            settings.reorderToleranceMs(),
-            PartitionMerger.MAX_BUFFERED_BYTES);
+            start.offsets(), start.releasedUs(), settings, PartitionMerger.MAX_BUFFERED_BYTES);
     prober = new PartitionProber(consumer, merger);
     topicId = start.topicId();
     latestPoint = createPoint(start.offsets());
@@ -88,7 +85,7 @@ final class ActiveSession {
       if (discardedCount > 0) {
         counts.add(Refusal.Reason.CLOCK_OFFSET.getLabel(), discardedCount, 0);
         LOGGER.warn(
-            "skipped {} records whose time_received is ahead of the records after them",
+            "skipped {} records whose time_received is ahead of their export time or of the records after them",
             discardedCount);
       }
       if (isProbeDue) {

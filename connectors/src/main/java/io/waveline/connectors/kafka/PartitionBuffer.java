@@ -2,7 +2,10 @@ package io.waveline.connectors.kafka;
 
 import io.waveline.flow.Datagram;
 import java.util.Comparator;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The unreleased datagrams of one partition by capture time, and the time up to which the partition
@@ -10,13 +13,13 @@ import java.util.PriorityQueue;
  * counts once this machine's clock confirms it, or once the following records have no earlier time.
  */
 final class PartitionBuffer {
-  private record Entry(long offset, Datagram datagram) {
+  private record Entry(long offset, Datagram datagram, boolean isDoubtful) {
     long getTimeUs() {
       return datagram.captureTimeUs;
     }
   }
 
-  /** Consecutive records, without the refused and the late ones. */
+  /** Consecutive records, without the refused and the doubtful ones. */
   private static final class Block {
     long firstOffset = Long.MAX_VALUE;
     long minTimeUs = Long.MAX_VALUE;
@@ -26,12 +29,20 @@ final class PartitionBuffer {
   private final PriorityQueue<Entry> entries =
       new PriorityQueue<>(
           Comparator.comparingLong(Entry::getTimeUs).thenComparingLong(Entry::offset));
+
+  /** By offset, the times that no later record precedes. They ascend, in whole seconds. */
+  private final NavigableMap<Long, Long> minLaterTimesUs = new TreeMap<>();
+
   private final long maxBytes;
   private long nextOffset;
   private long bufferedBytes;
   private long latestTimeUs = Long.MIN_VALUE;
   private long readUntilUs = Long.MIN_VALUE;
   private long backlogProgressUs = Long.MIN_VALUE;
+
+  /** The progress after its latest jump. Records far before it have a clock that is behind. */
+  private long jumpedToUs = Long.MIN_VALUE;
+
   private Block fullBlock = new Block();
   private Block openBlock = new Block();
 
@@ -44,20 +55,27 @@ final class PartitionBuffer {
     nextOffset = offset + 1;
   }
 
-  void addDatagram(long offset, Datagram datagram, boolean isLate) {
+  /** {@code isDoubtful} is whether the capture time proves no progress. */
+  void addDatagram(long offset, Datagram datagram, boolean isDoubtful) {
     skipRecord(offset);
-    entries.add(new Entry(offset, datagram));
+    entries.add(new Entry(offset, datagram, isDoubtful));
     bufferedBytes += datagram.data.length;
-    if (isLate) {
+    if (isDoubtful) {
       return;
     }
     latestTimeUs = Math.max(latestTimeUs, datagram.captureTimeUs);
+    while (!minLaterTimesUs.isEmpty()
+        && minLaterTimesUs.lastEntry().getValue() >= datagram.captureTimeUs) {
+      minLaterTimesUs.pollLastEntry();
+    }
+    minLaterTimesUs.put(offset, datagram.captureTimeUs);
     openBlock.firstOffset = Math.min(openBlock.firstOffset, offset);
     openBlock.minTimeUs = Math.min(openBlock.minTimeUs, datagram.captureTimeUs);
     openBlock.byteCount += datagram.data.length;
     if (openBlock.byteCount >= maxBytes / 4) {
       backlogProgressUs = Math.max(backlogProgressUs, openBlock.minTimeUs);
       fullBlock = openBlock;
+      minLaterTimesUs.headMap(fullBlock.firstOffset).clear();
       openBlock = new Block();
     }
   }
@@ -87,30 +105,49 @@ final class PartitionBuffer {
   }
 
   /**
-   * Lets a full buffer continue whose datagrams are all ahead of its progress. Those that are ahead
-   * by over {@code toleranceUs} have a wrong time, unless they are over two thirds of the latest
-   * records.
+   * Lets a full buffer continue whose datagrams are all ahead of its progress. It discards the
+   * doubtful ones. Without any, those that are ahead of a later record by over {@code toleranceUs}
+   * have a wrong time if they are at most two thirds of the latest records. They must be at most a
+   * third unless {@code isProgressTrusted}, because the others could be of an inlet whose clock is
+   * behind.
    *
    * @return the number of discarded datagrams
    */
-  int resolveOverflow(long toleranceUs) {
-    long progressUs = getProgressUs(/* isIdle= */ false);
-    if (!isFull() || getHeadTimeUs() <= progressUs) {
+  int resolveOverflow(long toleranceUs, boolean isProgressTrusted) {
+    if (!isFull() || getHeadTimeUs() <= getProgressUs(/* isIdle= */ false)) {
       return 0;
     }
-    long heldBytes =
+    int discardedCount = discardEntries(Entry::isDoubtful);
+    if (discardedCount > 0) {
+      return discardedCount;
+    }
+    Predicate<Entry> isAhead =
+        entry -> {
+          long laterUs = minLaterTimesUs.ceilingEntry(entry.offset()).getValue();
+          return entry.getTimeUs() > laterUs + toleranceUs && laterUs + toleranceUs >= jumpedToUs;
+        };
+    long aheadBytes =
         entries.stream()
-            .filter(entry -> entry.offset() >= fullBlock.firstOffset)
+            .filter(isAhead.and(entry -> entry.offset() >= fullBlock.firstOffset))
             .mapToLong(entry -> entry.datagram().data.length)
             .sum();
-    int entryCount = entries.size();
-    if (getHeadTimeUs() <= progressUs + toleranceUs
-        || 3 * heldBytes > 2 * (fullBlock.byteCount + openBlock.byteCount)) {
-      backlogProgressUs = getHeadTimeUs();
-    } else {
-      entries.clear();
-      bufferedBytes = 0;
+    if (aheadBytes > 0
+        && 3 * aheadBytes
+            <= (isProgressTrusted || readUntilUs != Long.MIN_VALUE ? 2 : 1)
+                * (fullBlock.byteCount + openBlock.byteCount)) {
+      return discardEntries(isAhead);
     }
+    if (getHeadTimeUs() > backlogProgressUs + toleranceUs) {
+      jumpedToUs = getHeadTimeUs();
+    }
+    backlogProgressUs = getHeadTimeUs();
+    return 0;
+  }
+
+  private int discardEntries(Predicate<Entry> isDiscarded) {
+    int entryCount = entries.size();
+    entries.removeIf(isDiscarded);
+    bufferedBytes = entries.stream().mapToLong(entry -> entry.datagram().data.length).sum();
     return entryCount - entries.size();
   }
 

@@ -1,6 +1,8 @@
 package io.waveline.connectors.kafka;
 
 import io.waveline.flow.Datagram;
+import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.flow.decoding.DatagramDecoder;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,13 +38,23 @@ final class PartitionMerger {
 
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final long maxDelayMs;
+  private final long maxClockDifferenceMs;
+  private final boolean isContinued;
   private long releasedUs;
 
   /** {@code releasedUs} is the latest capture time before {@code startOffsets}, or 0 if unknown. */
   PartitionMerger(
-      Map<Integer, Long> startOffsets, long releasedUs, long maxDelayMs, long maxBufferedBytes) {
+      Map<Integer, Long> startOffsets,
+      long releasedUs,
+      AdmissionSettings settings,
+      long maxBufferedBytes) {
     this.releasedUs = releasedUs;
-    this.maxDelayMs = maxDelayMs;
+    isContinued = releasedUs != 0;
+    maxDelayMs = settings.reorderToleranceMs();
+    // Both times have whole seconds.
+    maxClockDifferenceMs =
+        2_000
+            + Math.max(settings.allowedClockOffsetMs(), settings.allowedLatenessMs() + maxDelayMs);
     long maxBytes = maxBufferedBytes / startOffsets.size();
     startOffsets.forEach(
         (index, offset) ->
@@ -51,7 +63,7 @@ final class PartitionMerger {
 
   /**
    * {@code datagram} is null for a record that has been refused. No other partition waits for one
-   * that has only refused and late records.
+   * that has only refused and doubtful records.
    */
   void addRecord(int partitionIndex, long offset, @Nullable Datagram datagram) {
     Partition partition = getPartition(partitionIndex);
@@ -59,9 +71,9 @@ final class PartitionMerger {
       partition.buffer.skipRecord(offset);
       return;
     }
-    boolean isLate = datagram.captureTimeUs < releasedUs - 1000 * maxDelayMs;
-    partition.buffer.addDatagram(offset, datagram, isLate);
-    if (isLate) {
+    boolean isDoubtful = isDoubtful(datagram);
+    partition.buffer.addDatagram(offset, datagram, isDoubtful);
+    if (isDoubtful) {
       return;
     }
     // After a stall of the producers, the other partitions are about to resume too.
@@ -70,6 +82,14 @@ final class PartitionMerger {
     }
     partition.clearIdleness();
     partition.hasNewRecords = true;
+  }
+
+  /** Returns whether the datagram is late, or its switch's clock contradicts the inlet's. */
+  private boolean isDoubtful(Datagram datagram) {
+    long captureMs = datagram.captureTimeUs / 1000;
+    return datagram.captureTimeUs < releasedUs - 1000 * maxDelayMs
+        || Math.abs(DatagramDecoder.findExportTimeMs(datagram).orElse(captureMs) - captureMs)
+            > maxClockDifferenceMs;
   }
 
   /** See {@link PartitionBuffer#setReadUntilUs}. */
@@ -103,7 +123,7 @@ final class PartitionMerger {
   int releaseDatagrams(Consumer<Datagram> output) {
     int discardedCount = 0;
     for (Partition partition : partitions.values()) {
-      discardedCount += partition.buffer.resolveOverflow(1000 * maxDelayMs);
+      discardedCount += partition.buffer.resolveOverflow(1000 * maxDelayMs, isContinued);
     }
     long limitUs =
         partitions.values().stream()

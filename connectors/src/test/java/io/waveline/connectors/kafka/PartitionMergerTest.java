@@ -3,6 +3,8 @@ package io.waveline.connectors.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.flow.Datagram;
+import io.waveline.flow.admission.AdmissionSettings;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,8 +19,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PartitionMergerTest {
+  private static final AdmissionSettings SETTINGS = new AdmissionSettings(3000, 5000, 3000);
+
   private final PartitionMerger merger =
-      new PartitionMerger(Map.of(0, 10L, 1, 20L), 0, 3000, 1 << 20);
+      new PartitionMerger(Map.of(0, 10L, 1, 20L), 0, SETTINGS, 1 << 20);
 
   @BeforeEach
   void confirmAllTimes() {
@@ -103,14 +107,41 @@ class PartitionMergerTest {
   })
   void inletWithAWrongClockMakesNoOtherDatagramOfABacklogLate(
       int offsetS, double share, long bufferBytes) {
+    checkBacklog(
+        offsetS, share, bufferBytes, /* isContinued= */ true, /* hasExportTimes= */ false, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-600, 0.5, false, false, 0", "-30, 0.5, false, false, 0", "30, 0.2, false, false, 0",
+    "30, 0.5, true, false, 35", "-600, 0.9, false, true, 0", "30, 0.9, false, true, 0",
+    "30, 0.9, true, true, 35"
+  })
+  void wrongClockMakesNothingLateAtAFirstStartOrARisingRate(
+      int offsetS, double share, boolean isContinued, boolean hasExportTimes, int quietS) {
+    checkBacklog(offsetS, share, 100_000, isContinued, hasExportTimes, quietS);
+  }
+
+  /** The first {@code quietS} seconds have a tenth of the rate. */
+  private static void checkBacklog(
+      int offsetS,
+      double share,
+      long bufferBytes,
+      boolean isContinued,
+      boolean hasExportTimes,
+      int quietS) {
     for (int seed = 0; seed < 10; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
       Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
-      for (int index = 0; index < 12_000; index++) {
+      for (int index = 0; index < 12_000; index += index < 100 * quietS ? 10 : 1) {
         boolean isWrong = random.nextDouble() < share;
         Datagram datagram = new Datagram();
-        datagram.setPayload(new byte[100], 0, 100);
+        ByteBuffer payload = ByteBuffer.allocate(100);
+        if (hasExportTimes) {
+          payload.putShort((short) 10).putShort((short) 100).putInt(1_000 + index / 100);
+        }
+        datagram.setPayload(payload.array(), 0, 100);
         datagram.captureTimeUs = 1_000_000L * (1_000 + index / 100 + (isWrong ? offsetS : 0));
         topic.get(random.nextInt(2)).add(datagram);
         if (!isWrong) {
@@ -118,7 +149,8 @@ class PartitionMergerTest {
         }
       }
       PartitionMerger backlog =
-          new PartitionMerger(Map.of(0, 0L, 1, 0L), 1_000_000_000, 3000, bufferBytes);
+          new PartitionMerger(
+              Map.of(0, 0L, 1, 0L), isContinued ? 1_000_000_000 : 0, SETTINGS, bufferBytes);
       long[] latestUs = {0};
       for (long offset = 0; !expected.isEmpty(); offset++) {
         assertThat(offset).as("reads with seed %d", seed).isLessThan(100_000);

@@ -6,6 +6,7 @@ import io.waveline.flow.Datagram;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowMessageWriter;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 
 /**
@@ -36,6 +37,20 @@ public final class DatagramDecoder {
   /** Decodes a datagram again after more templates arrived, without changing any state. */
   public FlowMessage decodeAgain(Datagram datagram) throws MalformedDatagramException {
     return decodeDatagram(datagram, false);
+  }
+
+  /** Returns the whole seconds of the header's export time. sFlow and unknown formats have none. */
+  public static OptionalLong findExportTimeMs(Datagram datagram) {
+    if (datagram.length < 3 * Integer.BYTES) {
+      return OptionalLong.empty();
+    }
+    int version = BigEndian.getUnsignedShort(datagram.data, datagram.offset);
+    return version == 5 || version == 9 || version == 10
+        ? OptionalLong.of(
+            1000
+                * BigEndian.getUnsignedInt(
+                    datagram.data, datagram.offset + (version == 10 ? 4 : 8)))
+        : OptionalLong.empty();
   }
 
   public SessionTable getSessions() {
