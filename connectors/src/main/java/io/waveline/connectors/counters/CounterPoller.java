@@ -64,7 +64,7 @@ final class CounterPoller {
     }
     polledMsByTarget.keySet().retainAll(latestMsByTarget.keySet());
     Map<String, Integer> devices =
-        matcher.matchTargets(context.resolver(), latestMsByTarget.keySet(), nowMs);
+        matcher.matchTargets(context.resolver(), latestMsByTarget, nowMs);
     List<String> dueTargets =
         latestMsByTarget.entrySet().stream()
             .filter(entry -> entry.getValue() > getPolledMs(entry.getKey(), nowMs))
@@ -105,12 +105,12 @@ final class CounterPoller {
     boolean hasListedPort = false;
     for (PortSample sample : samples) {
       OptionalInt port = resolver.findPort(index, sample, warnings);
-      if (port.isPresent()) {
-        Optional<InterfaceCounters> counters = resolver.toCounters(port.getAsInt(), sample);
-        hasListedPort |= counters.isPresent();
-        counters
-            .filter(_ -> context.presets().acceptSample(port.getAsInt(), preset, sample))
-            .ifPresent(ports::add);
+      if (port.isPresent() && sample.hasOctetCounters()) {
+        hasListedPort = true;
+        context
+            .presets()
+            .selectSample(port.getAsInt(), preset, sample)
+            .ifPresent(selected -> ports.add(resolver.toCounters(port.getAsInt(), selected)));
       }
     }
     if (!hasListedPort) {

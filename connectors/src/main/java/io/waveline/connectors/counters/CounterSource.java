@@ -8,7 +8,12 @@ import java.util.Map;
 interface CounterSource extends AutoCloseable {
   /** One port's values, as far as the source has them. An unknown ifindex or name is empty. */
   record PortSample(
-      String target, String ifindex, String name, long timeMs, Map<PortMetric, Double> values) {}
+      String target, String ifindex, String name, long timeMs, Map<PortMetric, Double> values) {
+    boolean hasOctetCounters() {
+      return values.containsKey(PortMetric.INPUT_OCTETS)
+          && values.containsKey(PortMetric.OUTPUT_OCTETS);
+    }
+  }
 
   /** Returns the time of each target's latest sample up to {@code timeMs}. */
   Map<String, Long> listTargets(long timeMs) throws IOException;

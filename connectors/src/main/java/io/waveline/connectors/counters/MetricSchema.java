@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,17 @@ record MetricSchema(
     NODE_EXPORTER_DETAILED,
     GNMIC,
     TELEGRAF_GNMI;
+
+    /**
+     * Returns the labels that identify a collector of many devices instead of a device. Telegraf
+     * adds "host", and Kubernetes service discovery usually "pod" and "node".
+     */
+    Set<String> getCollectorLabels() {
+      return switch (this) {
+        case GNMIC, TELEGRAF_GNMI -> Set.of("instance", "host", "pod", "node");
+        case SNMP_EXPORTER, NODE_EXPORTER, NODE_EXPORTER_DETAILED -> Set.of();
+      };
+    }
 
     MetricSchema createSchema() {
       String openConfigCounters =

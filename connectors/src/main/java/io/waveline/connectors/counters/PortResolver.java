@@ -1,5 +1,7 @@
 package io.waveline.connectors.counters;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import io.waveline.common.IpAddress;
 import io.waveline.connectors.DeviceNames;
 import io.waveline.connectors.counters.CounterSource.PortSample;
@@ -22,6 +24,7 @@ import java.util.stream.IntStream;
 /** Maps a monitoring system's targets and ports to the devices and ifindexes of one topology. */
 final class PortResolver {
   private static final Pattern HOST_AND_PORT = Pattern.compile("(?:\\[(.*)]|([^:]*))(?::\\d+)?");
+  private static final CharMatcher LETTERS = CharMatcher.forPredicate(Character::isLetter);
 
   /**
    * The device of a target.
@@ -85,13 +88,21 @@ final class PortResolver {
                           && formatIfindex(link).equals(sample.ifindex()));
                 })
             .toArray();
+    boolean matchesByIfindex = !isHost && !sample.ifindex().isEmpty();
+    if (matchesByIfindex && Arrays.stream(links).noneMatch(link -> hasSimilarName(link, sample))) {
+      // An abbreviation never selects a link, but it can contradict the sample's ifindex.
+      links =
+          IntStream.concat(
+                  Arrays.stream(links),
+                  topology.listEgressLinks(device).filter(link -> hasSimilarName(link, sample)))
+              .toArray();
+    }
     if (links.length == 0) {
       return OptionalInt.empty();
     }
     String ifindex = formatIfindex(links[0]);
     String conflict;
-    if (!isHost
-        && !sample.ifindex().isEmpty()
+    if (matchesByIfindex
         && Arrays.stream(links).anyMatch(link -> !formatIfindex(link).equals(sample.ifindex()))) {
       conflict = "links.csv gives it another ifindex than " + sample.ifindex();
     } else if (links.length > 1) {
@@ -118,35 +129,42 @@ final class PortResolver {
     return OptionalInt.empty();
   }
 
-  /** Returns nothing for a sample without both octet counters. */
-  Optional<InterfaceCounters> toCounters(int port, PortSample sample) {
+  InterfaceCounters toCounters(int port, PortSample sample) {
     Map<PortMetric, Double> values = sample.values();
-    if (!values.containsKey(PortMetric.INPUT_OCTETS)
-        || !values.containsKey(PortMetric.OUTPUT_OCTETS)) {
-      return Optional.empty();
-    }
     ToLongFunction<PortMetric> counter =
         metric -> {
           Double value = values.get(metric);
           return value == null ? InterfaceCounters.UNAVAILABLE : new BigDecimal(value).longValue();
         };
-    return Optional.of(
-        new InterfaceCounters(
-            topology.getSourceIfindex(port),
-            0,
-            Math.round(values.getOrDefault(PortMetric.SPEED, 0.0)),
-            InterfaceCounters.POLLED
-                | (values.getOrDefault(PortMetric.UP, 1.0) == 1
-                    ? InterfaceCounters.UP
-                    : InterfaceCounters.ADMIN_UP),
-            counter.applyAsLong(PortMetric.INPUT_OCTETS),
-            (int) counter.applyAsLong(PortMetric.INPUT_PACKETS),
-            (int) counter.applyAsLong(PortMetric.INPUT_DISCARDS),
-            (int) counter.applyAsLong(PortMetric.INPUT_ERRORS),
-            counter.applyAsLong(PortMetric.OUTPUT_OCTETS),
-            (int) counter.applyAsLong(PortMetric.OUTPUT_PACKETS),
-            (int) counter.applyAsLong(PortMetric.OUTPUT_DISCARDS),
-            (int) counter.applyAsLong(PortMetric.OUTPUT_ERRORS)));
+    return new InterfaceCounters(
+        topology.getSourceIfindex(port),
+        0,
+        Math.round(values.getOrDefault(PortMetric.SPEED, 0.0)),
+        InterfaceCounters.POLLED
+            | (values.getOrDefault(PortMetric.UP, 1.0) == 1
+                ? InterfaceCounters.UP
+                : InterfaceCounters.ADMIN_UP),
+        counter.applyAsLong(PortMetric.INPUT_OCTETS),
+        (int) counter.applyAsLong(PortMetric.INPUT_PACKETS),
+        (int) counter.applyAsLong(PortMetric.INPUT_DISCARDS),
+        (int) counter.applyAsLong(PortMetric.INPUT_ERRORS),
+        counter.applyAsLong(PortMetric.OUTPUT_OCTETS),
+        (int) counter.applyAsLong(PortMetric.OUTPUT_PACKETS),
+        (int) counter.applyAsLong(PortMetric.OUTPUT_DISCARDS),
+        (int) counter.applyAsLong(PortMetric.OUTPUT_ERRORS));
+  }
+
+  /** Returns whether the names are equal, or one abbreviates the other, as Et1 does Ethernet1. */
+  private boolean hasSimilarName(int link, PortSample sample) {
+    String name = topology.getSourceInterface(link);
+    int prefixLength = Strings.commonPrefix(name, sample.name()).length();
+    String suffix = name.substring(prefixLength);
+    String sampleSuffix = sample.name().substring(prefixLength);
+    return prefixLength > 0
+        && (suffix.equals(sampleSuffix)
+            || (LETTERS.matchesAllOf(name.substring(0, prefixLength))
+                && (LETTERS.trimLeadingFrom(suffix).equals(sampleSuffix)
+                    || LETTERS.trimLeadingFrom(sampleSuffix).equals(suffix))));
   }
 
   private String formatIfindex(int link) {

@@ -1,13 +1,20 @@
 package io.waveline.connectors.counters;
 
+import io.waveline.connectors.counters.CounterSource.PortSample;
 import io.waveline.connectors.counters.MetricSchema.Preset;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps each port to the counters of one preset, because differences between the counters of two
- * exporters are meaningless. The order of preference is fixed, so redundant connectors agree.
+ * exporters are meaningless. Speed and status are gauges, so any preset can supply them. The order
+ * of preference is fixed, so redundant connectors agree.
  */
 final class PresetSelector {
   /** The analysis keeps a sample for this long. */
@@ -17,23 +24,43 @@ final class PresetSelector {
       Comparator.comparing((Reading reading) -> !reading.hasErrorCounter())
           .thenComparing(Reading::preset);
 
-  private record Reading(Preset preset, boolean hasErrorCounter, long timeMs) {}
+  private record Reading(
+      Preset preset,
+      boolean hasErrorCounter,
+      long timeMs,
+      @Nullable Double speedBps,
+      @Nullable Double status) {}
 
-  private final Map<Integer, Reading> selectedByPort = new HashMap<>();
+  /** The latest reading of each preset, sorted by {@link #PREFERRED_FIRST}. */
+  private final Map<Integer, List<Reading>> readingsByPort = new HashMap<>();
 
-  /** Returns whether to send {@code sample}, which is of the directed link {@code port}. */
-  synchronized boolean acceptSample(int port, Preset preset, CounterSource.PortSample sample) {
-    Reading reading =
-        new Reading(preset, sample.values().containsKey(PortMetric.INPUT_ERRORS), sample.timeMs());
-    Reading selected = selectedByPort.get(port);
-    boolean isAccepted =
-        selected == null
-            || selected.preset() == preset
-            || PREFERRED_FIRST.compare(reading, selected) < 0
-            || reading.timeMs() - selected.timeMs() > TIMEOUT_MS;
-    if (isAccepted) {
-      selectedByPort.put(port, reading);
+  /**
+   * Returns {@code sample}, with any gauges that it lacks taken from other presets, or nothing if
+   * another preset supplies the counters of the directed link {@code port}.
+   */
+  synchronized Optional<PortSample> selectSample(int port, Preset preset, PortSample sample) {
+    Map<PortMetric, Double> values = new EnumMap<>(sample.values());
+    // SNMP reports an unknown speed as 0.
+    values.remove(PortMetric.SPEED, 0.0);
+    List<Reading> readings = readingsByPort.computeIfAbsent(port, _ -> new ArrayList<>(1));
+    readings.removeIf(
+        reading -> reading.preset() == preset || sample.timeMs() - reading.timeMs() > TIMEOUT_MS);
+    readings.add(
+        new Reading(
+            preset,
+            values.containsKey(PortMetric.INPUT_ERRORS),
+            sample.timeMs(),
+            values.get(PortMetric.SPEED),
+            values.get(PortMetric.UP)));
+    readings.sort(PREFERRED_FIRST);
+    if (readings.getFirst().preset() != preset) {
+      return Optional.empty();
     }
-    return isAccepted;
+    for (Reading reading : readings) {
+      values.computeIfAbsent(PortMetric.SPEED, _ -> reading.speedBps());
+      values.computeIfAbsent(PortMetric.UP, _ -> reading.status());
+    }
+    return Optional.of(
+        new PortSample(sample.target(), sample.ifindex(), sample.name(), sample.timeMs(), values));
   }
 }

@@ -1,5 +1,6 @@
 package io.waveline.connectors.counters;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.waveline.common.Json;
 import io.waveline.connectors.JsonApi;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -41,6 +43,7 @@ final class PrometheusSource implements CounterSource {
 
   private final JsonApi api;
   private final MetricSchema schema;
+  private final Set<String> collectorLabels;
   private final String labelMatchers;
   private final String octetsName;
   private final Consumer<String> warnings;
@@ -52,6 +55,7 @@ final class PrometheusSource implements CounterSource {
         new JsonApi(
             config, configFile, token -> token.contains(" ") ? token : "Bearer " + token, TIMEOUT);
     schema = config.resolveSchema();
+    collectorLabels = config.preset().getCollectorLabels();
     octetsName = Objects.requireNonNull(schema.names().get(PortMetric.INPUT_OCTETS));
     labelMatchers =
         Stream.ofNullable(config.labels())
@@ -72,8 +76,8 @@ final class PrometheusSource implements CounterSource {
   }
 
   /**
-   * One query sees each scrape entirely or not at all. Of several jobs that scrape a port, the
-   * latest counts.
+   * One query sees each scrape entirely or not at all. Of several jobs or collectors that scrape a
+   * port, the latest counts.
    */
   @Override
   public List<PortSample> readSamples(List<String> targets, long timeMs) throws IOException {
@@ -131,7 +135,10 @@ final class PrometheusSource implements CounterSource {
         .toList();
   }
 
-  /** A job scrapes a device once, so its recent series of one port belong to different devices. */
+  /**
+   * A job's recent series of one port belong to different devices, unless they differ only in
+   * {@code collectorLabels}.
+   */
   private List<List<String>> listAmbiguousPorts(List<Series> result, long timeMs) {
     List<List<String>> ports = new ArrayList<>();
     result.stream()
@@ -142,15 +149,22 @@ final class PrometheusSource implements CounterSource {
         .collect(Collectors.groupingBy(series -> getScrapeKey(series).subList(0, 4)))
         .forEach(
             (key, group) -> {
-              if (group.size() > 1) {
+              List<Map<String, String>> labelSets =
+                  group.stream()
+                      .<Map<String, String>>map(
+                          series ->
+                              Maps.filterKeys(
+                                  series.metric(), label -> !collectorLabels.contains(label)))
+                      .distinct()
+                      .toList();
+              if (labelSets.size() > 1) {
                 ports.add(key.subList(0, 3));
                 warnings.accept(
                     "ports of target '%s' are left out: one job has several series for each, which differ in %s; select this fabric's with labels"
                         .formatted(
                             key.getFirst(),
                             Sets.symmetricDifference(
-                                group.getFirst().metric().entrySet(),
-                                group.getLast().metric().entrySet())));
+                                labelSets.getFirst().entrySet(), labelSets.getLast().entrySet())));
               }
             });
     return ports;

@@ -5,54 +5,74 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
  * Assigns the targets of one source to devices. A name that matches only without its domain may be
- * that of another site's device, so it counts only if no other host name matches the same device.
+ * that of another site's device, so it counts only if no other host name matches the same device. A
+ * target that was no longer scraped when another first appeared is taken as renamed.
  */
 final class TargetMatcher {
   /** While a target is down, another site's target must not become the only match. */
   private static final long RETENTION_MS = Duration.ofDays(1).toMillis();
 
+  /** The times of the first and the latest known scrape of a target. */
+  private record ScrapeRange(long firstMs, long lastMs) {}
+
+  private record KnownTarget(String target, Match match, ScrapeRange range) {}
+
   private final Consumer<String> warnings;
-  private final Map<String, Long> listedMsByTarget = new TreeMap<>();
+  private final Map<String, ScrapeRange> rangesByTarget = new TreeMap<>();
 
   TargetMatcher(Consumer<String> warnings) {
     this.warnings = warnings;
   }
 
-  /** Returns the device of each of {@code targets} that has one, and warns about the others. */
-  Map<String, Integer> matchTargets(PortResolver resolver, Set<String> targets, long nowMs) {
-    targets.forEach(target -> listedMsByTarget.put(target, nowMs));
-    listedMsByTarget.values().removeIf(listedMs -> listedMs < nowMs - RETENTION_MS);
-    Map<Integer, List<Match>> matchesByDevice =
-        listedMsByTarget.keySet().stream()
-            .flatMap(target -> resolver.findDevice(target).stream())
-            .collect(Collectors.groupingBy(Match::device));
+  /** Returns the device of each listed target that has one, and warns about the others. */
+  Map<String, Integer> matchTargets(
+      PortResolver resolver, Map<String, Long> latestMsByTarget, long nowMs) {
+    rangesByTarget.values().removeIf(range -> range.lastMs() < nowMs - RETENTION_MS);
+    latestMsByTarget.forEach(
+        (target, latestMs) ->
+            rangesByTarget.merge(
+                target,
+                new ScrapeRange(latestMs, latestMs),
+                (range, _) -> new ScrapeRange(range.firstMs(), latestMs)));
+    Map<Integer, List<KnownTarget>> targetsByDevice =
+        rangesByTarget.entrySet().stream()
+            .flatMap(
+                entry ->
+                    resolver.findDevice(entry.getKey()).stream()
+                        .map(match -> new KnownTarget(entry.getKey(), match, entry.getValue())))
+            .collect(Collectors.groupingBy(known -> known.match().device()));
     Map<String, Integer> devices = new HashMap<>();
-    for (String target : targets) {
+    for (String target : latestMsByTarget.keySet()) {
       Match match = resolver.findDevice(target).orElse(null);
       if (match == null) {
-        listedMsByTarget.remove(target);
+        rangesByTarget.remove(target);
         warnings.accept(
             "target '%s' is left out: it is no device with an address in devices.csv; see device_label"
                 .formatted(target));
         continue;
       }
+      long firstMs = Objects.requireNonNull(rangesByTarget.get(target)).firstMs();
       List<String> otherHosts =
-          matchesByDevice.getOrDefault(match.device(), List.of()).stream()
-              .map(Match::host)
+          targetsByDevice.getOrDefault(match.device(), List.of()).stream()
+              .filter(
+                  other ->
+                      latestMsByTarget.containsKey(other.target())
+                          || other.range().lastMs() >= firstMs)
+              .map(other -> other.match().host())
               .filter(host -> !host.equals(match.host()))
               .toList();
       if (match.isExact() || otherHosts.isEmpty()) {
         devices.put(target, match.device());
       } else {
         warnings.accept(
-            "target '%s' is left out: device '%s' also matches %s; select this fabric's targets with labels"
+            "target '%s' is left out: device '%s' also matches %s; select this fabric's targets with labels, or restart the connector if the others were removed"
                 .formatted(
                     target, resolver.getTopology().getDeviceName(match.device()), otherHosts));
       }

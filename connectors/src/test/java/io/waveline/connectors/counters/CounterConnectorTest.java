@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.waveline.common.Compression;
+import io.waveline.common.Json;
 import io.waveline.common.Yaml;
 import io.waveline.connectors.routes.feed.PublishedRoutes;
 import io.waveline.fabric.Topology;
@@ -15,11 +16,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One HTTP server stands for both the cluster and Prometheus. */
 class CounterConnectorTest {
@@ -85,6 +91,51 @@ class CounterConnectorTest {
           .containsExactly("two-jobs@995000");
     }
     assertThat(warnings).singleElement().asString().contains("'two-sites'", "east", "west");
+  }
+
+  /** The two series differ in {@code instance} and in {@code label}. */
+  @ParameterizedTest
+  @CsvSource({
+    "GNMIC, instance, true",
+    "GNMIC, pod, true",
+    "TELEGRAF_GNMI, host, true",
+    "GNMIC, site, false",
+    "SNMP_EXPORTER, instance, false"
+  })
+  void readsTheLatestScrapeOfRedundantCollectorsButNotOfTwoDevices(
+      MetricSchema.Preset preset, String label, boolean isRedundant) throws IOException {
+    serveSeries(
+        Stream.of("990", "995")
+            .map(
+                timeS -> {
+                  Map<String, String> labels =
+                      new HashMap<>(
+                          Map.of(
+                              "waveline_time",
+                              "1",
+                              "job",
+                              "j",
+                              "source",
+                              "leaf",
+                              "instance",
+                              timeS));
+                  labels.put(label, timeS);
+                  return Json.MAPPER.writeValueAsString(
+                      new PrometheusSource.Series(labels, List.of("0", timeS)));
+                })
+            .toArray(String[]::new));
+    String url = config.prometheus().getFirst().url();
+    List<String> warnings = new ArrayList<>();
+    try (PrometheusSource source =
+        new PrometheusSource(
+            new PrometheusConfig(url, null, null, preset, null, "source", null, null),
+            configFile,
+            warnings::add)) {
+      assertThat(source.readSamples(List.of("leaf"), 1_000_000))
+          .map(CounterSource.PortSample::timeMs)
+          .isEqualTo(isRedundant ? List.of(995_000L) : List.of());
+    }
+    assertThat(warnings).hasSize(isRedundant ? 0 : 1);
   }
 
   private static String formatScrape(String instance, String job, String site, int timeS) {

@@ -6,6 +6,7 @@ import io.waveline.connectors.TopologySchedule;
 import io.waveline.connectors.counters.CounterSource.PortSample;
 import io.waveline.connectors.counters.MetricSchema.Preset;
 import io.waveline.fabric.Topology;
+import io.waveline.flow.InterfaceCounters;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -14,7 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sample's octet count is an id, so each test can state the link that must receive it. */
 class CounterPollerTest {
@@ -45,6 +51,7 @@ class CounterPollerTest {
   private final CounterPoller.Context context =
       new CounterPoller.Context(new TopologySchedule.Version(START_MS, Long.MAX_VALUE, TOPOLOGY));
   private final List<String> warnings = new CopyOnWriteArrayList<>();
+  private final List<InterfaceCounters> sentCounters = new CopyOnWriteArrayList<>();
   private final Exporter snmp = new Exporter(Preset.SNMP_EXPORTER);
   private final Exporter node = new Exporter(Preset.NODE_EXPORTER);
   private long nowMs = START_MS;
@@ -112,11 +119,88 @@ class CounterPollerTest {
   }
 
   @Test
+  void takesSpeedAndStatusFromAnotherPresetWhileThatIsScraped() throws IOException {
+    Exporter gnmic = new Exporter(Preset.GNMIC);
+    for (int speedGbps : new int[] {100, 25, 100}) {
+      for (int status : new int[] {1, 0}) {
+        node.addSample("leaf", "", "swp49", 1).setGauges(speedGbps, status).pollSamples();
+
+        assertThat(gnmic.addSample("leaf", "", "swp49", 2).pollSamples()).containsExactly("up1=2");
+        assertLastGauges(speedGbps, status);
+      }
+    }
+
+    nowMs += 60_000;
+    gnmic.addSample("leaf", "", "swp49", 3).pollSamples();
+    assertLastGauges(0, 1);
+  }
+
+  @Test
+  void prefersTheGaugesOfTheSelectedPresetUnlessTheyAreUnknown() throws IOException {
+    node.addSample("leaf", "", "swp49", 1).setGauges(25, 0).pollSamples();
+
+    snmp.addSample("leaf", "51", "swp49", 2).setGauges(100, 1).pollSamples();
+    assertLastGauges(100, 1);
+    snmp.addSample("leaf", "51", "swp49", 3).setGauges(0, 1).pollSamples();
+    assertLastGauges(25, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"192.0.2.1:161", "leaf", "leaf.former.test"})
+  void followsARenamedTargetOnceTheFormerIsNoLongerListed(String formerTarget) throws IOException {
+    assertThat(snmp.addSample(formerTarget, "51", "", 1).pollSamples()).containsExactly("up1=1");
+    snmp.samples.add(new PortSample(formerTarget, "51", "", START_MS, Map.of()));
+    assertThat(snmp.addSample("leaf.east.test", "51", "", 2).pollSamples()).isEmpty();
+
+    assertThat(snmp.addSample("leaf.east.test", "51", "", 3).pollSamples())
+        .containsExactly("up1=3");
+  }
+
+  @Test
+  void omitsAnotherSitesTargetThatAppearedWhileTheDeviceWasScraped() throws IOException {
+    snmp.addSample("192.0.2.1", "51", "", 1).pollSamples();
+    snmp.addSample("leaf.west.test", "51", "", 2);
+    nowMs += 1_000;
+    assertThat(snmp.addSample("192.0.2.1", "51", "", 3).pollSamples()).containsExactly("up1=3");
+
+    nowMs += 3_600_000;
+    assertThat(snmp.addSample("leaf.west.test", "51", "", 4).pollSamples()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "sw49, 51, up1=1, 0",
+    "sw50, 51, , 1",
+    "swport50, 51, , 1",
+    "sw49, 53, , 1",
+    "sw4, 51, , 1",
+    "swx50, 51, up1=1, 0",
+    "swp490, 53, , 0",
+    "sw49, '', , 0"
+  })
+  void checksAnAbbreviatedNameAgainstTheIfindex(
+      String name, String ifindex, @Nullable String expected, int expectedWarningCount)
+      throws IOException {
+    assertThat(snmp.addSample("leaf", ifindex, name, 1).pollSamples())
+        .isEqualTo(Stream.ofNullable(expected).toList());
+    assertThat(warnings)
+        .filteredOn(warning -> warning.contains("another ifindex"))
+        .hasSize(expectedWarningCount);
+  }
+
+  @Test
   void omitsASampleFromBeforeTheTopology() throws IOException {
     nowMs = START_MS - 1;
 
     assertThat(snmp.addSample("leaf", "51", "", 1).pollSamples()).isEmpty();
     assertThat(snmp.addSample("leaf", "51", "", 2).pollSamples()).containsExactly("up1=2");
+  }
+
+  private void assertLastGauges(long expectedSpeedGbps, int expectedStatus) {
+    InterfaceCounters counters = sentCounters.getLast();
+    assertThat(counters.speedBps()).isEqualTo(expectedSpeedGbps * 1_000_000_000);
+    assertThat((counters.status() & InterfaceCounters.OPERATIONAL_UP) != 0)
+        .isEqualTo(expectedStatus == 1);
   }
 
   private final class Exporter implements CounterSource {
@@ -139,6 +223,14 @@ class CounterPollerTest {
       return this;
     }
 
+    Exporter setGauges(int speedGbps, double status) {
+      samples
+          .getLast()
+          .values()
+          .putAll(Map.of(PortMetric.SPEED, speedGbps * 1e9, PortMetric.UP, status));
+      return this;
+    }
+
     /** Returns "link=id" for each sent sample, with the link that the cluster would look up. */
     List<String> pollSamples() throws IOException {
       nowMs += 5_000;
@@ -151,6 +243,7 @@ class CounterPollerTest {
                 sample.isHost()
                     ? TOPOLOGY.findHost(sample.address())
                     : TOPOLOGY.findSwitch(sample.address());
+            sentCounters.addAll(sample.ports());
             for (var port : sample.ports()) {
               int link = TOPOLOGY.findEgressLink(device, port.ifindex()) >> 1;
               results.add(TOPOLOGY.getLink(link).id() + "=" + port.inputOctets());
