@@ -6,8 +6,9 @@ the alarm closed.
 **Cause.** The LLDP import took the negotiated speed as the cable's.
 
 **Fix.** A known cable keeps its higher speed, also with `--prune`, and a warning names it. A rule sets a lower one.
-NetBox states what its operator intends, so its speeds still apply.
+NetBox was exempt at first, as a statement of intent. Its speeds can be synchronized from the switches too, so the rule
+now holds for both sources.
 
 **Cost.** An intended reduction needs a rule.
 
-**Test.** `LldpSourceTest.lowersAKnownSpeedOnlyByARule`.
+**Test.** `lowersAKnownSpeedOnlyByARule` in `LldpSourceTest` and `NetboxSourceTest`.

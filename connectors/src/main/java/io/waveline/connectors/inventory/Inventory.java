@@ -89,7 +89,7 @@ record Inventory(List<Row> devices, List<Row> links) {
       if (knownSpeed != null
           && (speed.isEmpty() || Double.parseDouble(speed) < Double.parseDouble(knownSpeed))) {
         warnings.accept(
-            "link %s keeps speed_gbps %s although its port reports %s; a rule under links sets another speed"
+            "link %s keeps speed_gbps %s although the source reports %s; a rule under links sets another speed"
                 .formatted(link.get("id"), knownSpeed, speed.isEmpty() ? "none" : speed));
         link = link.withFields(Map.of("speed_gbps", knownSpeed));
       }

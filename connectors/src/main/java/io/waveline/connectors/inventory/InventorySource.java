@@ -13,9 +13,4 @@ interface InventorySource {
    * @param warnings receives a line for everything that is left out or could not be confirmed
    */
   Inventory readInventory(Inventory previous, Consumer<String> warnings) throws IOException;
-
-  /** Returns whether the speeds are the ports' present ones, which a fault can lower. */
-  default boolean hasNegotiatedSpeeds() {
-    return false;
-  }
 }

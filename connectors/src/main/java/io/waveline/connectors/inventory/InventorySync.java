@@ -62,10 +62,7 @@ public final class InventorySync implements AutoCloseable {
     Inventory previous =
         topology == null ? Inventory.EMPTY : Inventory.ofTopology(topology, pendingDirectory);
     Inventory rows = source.readInventory(prune ? Inventory.EMPTY : previous, warnings);
-    rows = LinkIds.reuseIds(rows, previous);
-    if (source.hasNegotiatedSpeeds()) {
-      rows = rows.keepHigherSpeeds(previous, warnings);
-    }
+    rows = LinkIds.reuseIds(rows, previous).keepHigherSpeeds(previous, warnings);
     rows = config.applyRules(rows).completeHosts();
     if (rows.links().isEmpty()) {
       throw new InvalidInputException("the source has no links; check its filters and the rules");

@@ -18,9 +18,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Joins the switches' reports into cables. LLDP does not show a cable that is down, so a known
@@ -38,7 +38,7 @@ final class LldpCabling {
   private final Set<Port> cabledPorts = new HashSet<>();
 
   private final SwitchPeers switchPeers = new SwitchPeers(reports, this::warnAbout);
-  private final Map<String, Set<String>> cabledPortsByHost = new HashMap<>();
+  private final Map<String, List<String>> cabledPortsByHost = new HashMap<>();
   private final Map<Interface, List<Neighbor>> hostNeighbors = new LinkedHashMap<>();
 
   LldpCabling(LldpConfig config, List<SwitchReport> reports, Consumer<String> warnings) {
@@ -72,10 +72,12 @@ final class LldpCabling {
                     "default",
                     findAddress(report, managementAddresses)
                         .orElse(devices.getOrDefault(name, Row.EMPTY).get("address")))));
-    Map<String, Long> formerLinkCounts =
+    Map<String, List<String>> formerPortNames =
         previous.links().stream()
-            .flatMap(link -> Stream.of(link.get("a_device"), link.get("b_device")))
-            .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+            .flatMap(link -> Port.SIDES.stream().map(side -> Port.ofSide(link, side)))
+            .collect(
+                Collectors.groupingBy(
+                    Port::device, Collectors.mapping(Port::name, Collectors.toList())));
     previous.links().stream()
         .filter(
             link ->
@@ -84,7 +86,7 @@ final class LldpCabling {
         .filter(
             link ->
                 Port.SIDES.stream()
-                    .noneMatch(side -> isCabledHostPort(Port.ofSide(link, side), formerLinkCounts)))
+                    .noneMatch(side -> isCabledHostPort(Port.ofSide(link, side), formerPortNames)))
         .forEach(this::keepUnseenLink);
     return new Inventory(List.copyOf(devices.values()), links);
   }
@@ -188,8 +190,7 @@ final class LldpCabling {
     neighborsByPort.forEach(
         (local, host) -> {
           String portName = host.getPortName();
-          if (neighbors.stream().filter(other -> other.getPortName().equals(portName)).count()
-              > 1) {
+          if (neighbors.stream().filter(host::hasSamePort).count() > 1) {
             warnAbout(
                 local,
                 "another port has heard '%s' of host '%s' too, as just after a cable was moved"
@@ -198,7 +199,7 @@ final class LldpCabling {
           }
           addresses.addAll(host.addresses());
           cabledPorts.add(local.port());
-          cabledPortsByHost.computeIfAbsent(name, _ -> new HashSet<>()).add(portName);
+          cabledPortsByHost.computeIfAbsent(name, _ -> new ArrayList<>()).add(portName);
           links.add(
               Port.createLink(local.port(), new Port(name, portName, "", ""), local.speedGbps()));
         });
@@ -207,13 +208,18 @@ final class LldpCabling {
     }
   }
 
-  /** A port without a name counts as cabled if LLDP shows as many ports as its host had. */
-  private boolean isCabledHostPort(Port former, Map<String, Long> formerLinkCounts) {
-    Set<String> portNames = cabledPortsByHost.get(former.device());
+  /**
+   * A port counts as cabled if LLDP shows as many ports with its name as its host had. A port
+   * without a name may be any of the host's.
+   */
+  private boolean isCabledHostPort(Port former, Map<String, List<String>> formerPortNames) {
+    List<String> portNames = cabledPortsByHost.get(former.device());
+    Predicate<String> isCandidate = name -> former.name().isEmpty() || name.equals(former.name());
     return portNames != null
-        && (former.name().isEmpty()
-            ? portNames.size() >= formerLinkCounts.getOrDefault(former.device(), 0L)
-            : portNames.contains(former.name()));
+        && portNames.stream().filter(isCandidate).count()
+            >= formerPortNames.getOrDefault(former.device(), List.of()).stream()
+                .filter(isCandidate)
+                .count();
   }
 
   private void keepUnseenLink(Row link) {

@@ -21,11 +21,6 @@ final class LldpSource implements InventorySource {
     directory = configFile.toAbsolutePath().resolveSibling(".");
   }
 
-  @Override
-  public boolean hasNegotiatedSpeeds() {
-    return true;
-  }
-
   /**
    * A switch that does not answer keeps its rows of {@code previous}; without any, it is an error.
    */

@@ -34,6 +34,11 @@ record SwitchReport(String name, Map<String, Interface> interfaces, List<Neighbo
       return portIdType.equals("ifname") || portDescription.isEmpty() ? portId : portDescription;
     }
 
+    /** Ports can share a description, and the members of a bond can share a MAC address. */
+    boolean hasSamePort(Neighbor other) {
+      return portId.equals(other.portId) && getPortName().equals(other.getPortName());
+    }
+
     /** Returns whether the port id may be an alias, which can equal the name of another port. */
     boolean hasPortAlias() {
       return portIdType.equals("local") || portIdType.equals("ifalias");

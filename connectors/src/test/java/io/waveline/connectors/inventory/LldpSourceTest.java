@@ -211,6 +211,25 @@ class LldpSourceTest {
   }
 
   @Test
+  void importsKeepsAndMovesHostPortsWithOneDescription() throws IOException {
+    String first = setPortId(HOST.replace("eth0", "fabric"), "mac", "02:00:00:00:00:0a");
+    String second = first.replace("swp3", "swp4").replace(":0a", ":0b");
+    writeNeighbors("leaf", SPINE_1, first, second);
+    assertThat(readDifference("", false))
+        .contains("+ link host1:fabric-leaf:swp3", "+ link host1:fabric-leaf:swp4");
+    assertThat(warnings).isEmpty();
+
+    writeNeighbors("leaf", SPINE_1, first);
+    assertThat(readDifference("", false)).isEmpty();
+    assertThat(warnings).singleElement().asString().contains("host1:fabric-leaf:swp4 is kept");
+
+    writeNeighbors("leaf", SPINE_1, first, second.replace("swp4", "swp2"));
+    assertThat(readDifference("", false))
+        .filteredOn(line -> !line.startsWith("~"))
+        .containsExactly("+ link host1:fabric-leaf:swp2", "- link host1:fabric-leaf:swp4");
+  }
+
+  @Test
   void keepsADownCableOfAHostThatGetsAnotherPort() throws IOException {
     readDifference("", false);
     writeNeighbors(

@@ -151,6 +151,33 @@ class NetboxSourceTest {
     assertThat(warnings).singleElement().asString().contains("Et9 of spine1", "breakout");
   }
 
+  @Test
+  void lowersAKnownSpeedOnlyByARule() throws IOException {
+    ObjectNode port = netbox.addInterface(leaf, "Et9", "100gbase-dr", 9);
+    FakeNetbox.connectInterfaces(port, netbox.addInterface(spine, "Et9", "100gbase-dr", 9));
+    readDifference("");
+    port.put("speed", 25_000_000);
+
+    assertThat(readDifference("")).isEmpty();
+    assertThat(warnings).singleElement().asString().contains("keeps speed_gbps 100", "25");
+    assertThat(readDifference("links: [{match: {a_interface: Et9}, set: {speed_gbps: 25}}]"))
+        .singleElement()
+        .asString()
+        .endsWith("speed_gbps '100' -> '25'");
+    assertThat(readDifference("")).isEmpty();
+  }
+
+  private List<String> readDifference(String rules) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("inventory.yaml"),
+            "netbox: {url: '%s', token_file: token, host_roles: [server]}\n%s"
+                .formatted(netbox.getUrl(), rules));
+    try (InventorySync sync = new InventorySync(file, directory)) {
+      return sync.readSource(false, warnings::add).difference().getLines();
+    }
+  }
+
   private Inventory readInventory(String url, String extraYaml) throws IOException {
     Path file =
         Files.writeString(
