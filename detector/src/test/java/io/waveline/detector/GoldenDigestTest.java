@@ -35,7 +35,9 @@ class GoldenDigestTest {
           10,
           "2953bb894f8f8f50d8c0f2e7c025da67",
           11,
-          "60f71cdde644f8d7176198425ee20783");
+          "60f71cdde644f8d7176198425ee20783",
+          12,
+          "c6409edd32bbe94ef7021690241dac15");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
