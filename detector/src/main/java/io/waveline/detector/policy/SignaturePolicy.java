@@ -226,7 +226,8 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
               List.of(
                   checkDiscards(1),
                   checkBulkFlows(),
-                  Doubt.HOST_STACK.keepUnless(!isBriefDelayDoubted()),
+                  Doubt.HOST_STACK.keepUnless(
+                      evidence.load().portState() == PortState.UNKNOWN || !isBriefDelayDoubted()),
                   checkWindow(),
                   checkHostFactor(),
                   checkBreadth(),
