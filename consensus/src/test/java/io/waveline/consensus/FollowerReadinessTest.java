@@ -2,8 +2,10 @@ package io.waveline.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,5 +70,11 @@ class FollowerReadinessTest {
       follower.propose(cluster.createCommand(), _ -> {}, _ -> {});
       assertThat(cluster.simulation.runUntil(() -> !follower.isReady(), 1_000)).isFalse();
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-27", message = "readiness after 6010 ms")
+  void followerCutOffWithAPausedLeaderIsUnreadyAfterSixSeconds() {
+    leaderThatReadsResponsesLateExtendsReadinessByUnderThreeSeconds(1_250, 6_010);
   }
 }

@@ -2,6 +2,7 @@ package io.waveline.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.consensus.peer.HistoryIds;
 import java.util.List;
 import java.util.Map;
@@ -176,6 +177,19 @@ class HistoryIdTest {
     assertThat(cluster.getRunningNodes())
         .hasSize(3)
         .allMatch(node -> node.log().isReady() && node.values().equals(List.of(1L, 2L, 3L)));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-5", message = "ready without the committed values")
+  void rolledBackMajorityStaysUnreadyWhileTheLaterLogIsUnreachable() {
+    ControlCluster cluster = commitAndRollBack(List.of(0, 1));
+    cluster.getMachine(2).kill();
+
+    cluster.simulation.runFor(60_000);
+
+    assertThat(cluster.getRunningNodes())
+        .as("ready without the committed values")
+        .noneMatch(node -> node.log().isReady() && node.values().size() < 8);
   }
 
   /** Commits three values, copies the disks, commits five more, and restarts all three nodes. */

@@ -5,6 +5,7 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static io.waveline.detector.TestFabric.HOSTS_PER_RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.window.verdict.InputProblem;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,27 @@ class HostAttachmentsTest {
     runFault();
     assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
     assertThat(listContradictedHosts()).isEmpty();
+  }
+
+  /** The unlisted link ends at rack 0, which has all peers of the host and so is on every path. */
+  @Test
+  @ExpectedFailure(bug = "known-15", message = "alarms of the listed link")
+  void raisesNoAlarmIfTheFlowsEnterTheDestinationsSwitchByAnUnlistedPort() {
+    fabric.isGenerated =
+        flow ->
+            !flow.hasHost(HOST)
+                || flow.source / HOSTS_PER_RACK == 0
+                || flow.destination / HOSTS_PER_RACK == 0;
+    fabric.exportingRack =
+        flow -> flow.source == HOST && usesFaultyLink(flow) ? 0 : flow.source / HOSTS_PER_RACK;
+    fabric.ingressIfindex =
+        flow ->
+            flow.source == HOST && usesFaultyLink(flow) ? UNLISTED_IFINDEX : getListedIfindex(flow);
+    fabric.reportsInterfaces = false;
+
+    runFault();
+
+    assertThat(fabric.listAlarmChanges()).as("alarms of the listed link").isEmpty();
   }
 
   private void assertAdvisoryWithoutAlarm() {

@@ -121,6 +121,24 @@ class OpenMemoryBugsTest {
         .endsWith("HOST_OR_LINK [host20] INCONCLUSIVE");
   }
 
+  @Test
+  @ExpectedFailure(bug = "known-26", message = STALE_ALARM)
+  void endsTheAlarmOfARepairedLinkWhoseQueueResemblesTheFault() {
+    raiseAlarm(delayFlows(flow -> flow.hasHost(HOST)));
+
+    AlarmReviewTest.runIncast(fabric, HEALTHY);
+
+    assertThat(fabric.listAlarmChanges()).as(STALE_ALARM).hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-51", message = NO_ALARM)
+  void namesAShortDelayOfAHostLinkFromTheStart() {
+    fabric.runWindows(24, delayFlows(5, flow -> flow.hasHost(HOST)));
+
+    assertAlarm(HOST_LINK);
+  }
+
   private void runIncast(int windowCount, Consumer<TestFabric.Flow> slowHost) {
     for (int window = 0; window < windowCount; window++) {
       for (int sender = 0; sender < 200; sender++) {

@@ -5,6 +5,7 @@ import static io.waveline.detector.RedundantFabric.blockLink;
 import static io.waveline.detector.RedundantFabric.delayLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.window.Maintenance;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.InputProblem;
@@ -147,6 +148,23 @@ final class RedundantCablesTest {
     assertThat(split.verdicts)
         .extracting(Verdict::window)
         .isEqualTo(whole.verdicts.stream().map(Verdict::window).toList());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-44", message = "alarms of a healthy cable")
+  void raisesNoAlarmForAShaperOnOneInterfaceOfAHost() {
+    double shapedBytesPerMs = 12_500;
+    RedundantFabric fabric = new RedundantFabric(2).runWindows(HEALTHY_WINDOWS, HEALTHY);
+
+    fabric.runWindows(
+        16,
+        flow ->
+            flow.durationMs +=
+                flow.data.links().getFirst().startsWith("h7-1")
+                    ? flow.octets / shapedBytesPerMs
+                    : 0);
+
+    assertThat(fabric.listAlarmChanges()).as("alarms of a healthy cable").isEmpty();
   }
 
   private static AlarmChange getFirstAlarm(RedundantFabric fabric) {

@@ -3,6 +3,7 @@ package io.waveline.detector;
 import static io.waveline.detector.RedundantFabric.HEALTHY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.RedundantFabric.Flow;
 import java.util.List;
 import java.util.Random;
@@ -124,6 +125,34 @@ final class SampledCablesTest {
     }
     assertThat(fabric.listAdvisories()).hasSize(2);
     assertThat(sharded.fabric.checkpoint).isEqualTo(fabric.checkpoint);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-50", message = "alarms and advisories")
+  void blackholeForAFifthOfTheFlowsIsNamed() {
+    fabric
+        .runWindows(HEALTHY_WINDOWS, HEALTHY)
+        .runWindows(
+            24,
+            flow -> {
+              flow.isAttempt = flow.crossesLink("t3-s0-0") && flow.key.sourcePort() % 5 == 0;
+              flow.isExported = !flow.isAttempt || random.nextInt(10) == 0;
+            });
+
+    assertThat(fabric.listAlarmChanges() + " " + fabric.listAdvisories())
+        .as("alarms and advisories")
+        .contains("t3-s0-0");
+  }
+
+  /** A distant drain has moved the flows of one direction, and no flow is impaired. */
+  @Test
+  @ExpectedFailure(bug = "known-53", message = "advisories of a healthy member")
+  void memberThatLosesTheTrafficOfOneDirectionGetsNoAdvisory() {
+    fabric
+        .runWindows(HEALTHY_WINDOWS, HEALTHY)
+        .runWindows(12, flow -> flow.isExported = !flow.crossesLink("t3-s0-0 down"));
+
+    assertThat(fabric.listAdvisories()).as("advisories of a healthy member").isEmpty();
   }
 
   private Consumer<Flow> losePackets(String directedLink, double sackShare) {

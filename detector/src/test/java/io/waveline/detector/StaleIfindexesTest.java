@@ -5,6 +5,7 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
@@ -105,6 +106,19 @@ class StaleIfindexesTest {
 
     assertThat(fabric.listProblemSubjects(InputProblem.Kind.STALE_IFINDEXES))
         .hasSize(isStale ? 1 : 0);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-14", message = "alarm changes of the healthy link")
+  void endsAnEarlierAlarmOnceTheNamesContradictTheInventory() {
+    runFault();
+    assertThat(fabric.listAlarmChanges()).containsExactly(HEALTHY_LINK + " raised");
+
+    sendNames(startMessage(ExportProtocol.IPFIX), "Et1/2", "Et1/1");
+    fabric.runWindows(36, TestFabric.slowLink(HEALTHY_LINK));
+
+    assertThat(fabric.listProblemSubjects(InputProblem.Kind.STALE_IFINDEXES)).hasSize(2);
+    assertThat(fabric.listAlarmChanges()).as("alarm changes of the healthy link").hasSize(2);
   }
 
   private void reducePortSpeed(int ifindex, InterfaceName first, InterfaceName second) {

@@ -5,10 +5,12 @@ import static io.waveline.detector.TestFabric.HOSTS_PER_RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
+import io.waveline.window.Maintenance;
 import io.waveline.window.verdict.InputProblem.Kind;
 import io.waveline.window.verdict.LinkExplanation;
 import io.waveline.window.verdict.Symptom;
@@ -231,6 +233,56 @@ class UnknownLoadTest {
         .flatExtracting(verdict -> verdict.alarmChanges())
         .extracting("symptom")
         .isSubsetOf(Symptom.BLACKHOLE);
+  }
+
+  /** The links have half of their stated speeds, so a small rise of the usual load fills one. */
+  @Test
+  @ExpectedFailure(bug = "known-12", message = "alarms of a full link")
+  void congestionOfAUsuallyBusyLinkRaisesNoAlarmIfAllSpeedsAreOverstated() {
+    fabric.speedFactor = 2;
+    for (int slice = 0; slice < 30; slice++) {
+      addElephant(ELEPHANT_OCTETS * 19 / 20);
+      fabric.runWindows(2, HEALTHY);
+    }
+
+    runSlowLink(UPLINK, 8, () -> addElephant(ELEPHANT_OCTETS));
+
+    assertThat(fabric.listAlarmChanges()).as("alarms of a full link").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-16", message = "alarms of a full link")
+  void oneSampledFlowOfATerabitPerSecondToAnOutsideAddressIsCongestion() {
+    fabric.speedFactor = 40;
+    fabric.samplingInterval = 40;
+    fabric.rackExport =
+        (_, record, writer) -> {
+          if (record.octets == ELEPHANT_OCTETS) {
+            record.setAddresses(
+                TestFabric.getHostAddress(SOURCE_RACK * HOSTS_PER_RACK),
+                IpAddress.parse("192.0.2.1"));
+          }
+          writer.addRecord(record);
+        };
+    fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
+
+    runSlowLink(UPLINK, 8, () -> addElephant(ELEPHANT_OCTETS));
+
+    assertThat(fabric.listAlarmChanges()).as("alarms of a full link").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-21", message = "alarms of a full link")
+  void congestionByASilentRackInMaintenanceRaisesNoAlarm() {
+    fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
+    long startMs = fabric.getWindowStartMs();
+    fabric.maintenance.add(
+        new Maintenance("", null, "rack" + SOURCE_RACK, null, "test", startMs, startMs + 600_000));
+    fabric.silentRack = SOURCE_RACK;
+
+    runSlowLink(DOWNLINK, 12, () -> addElephant(ELEPHANT_OCTETS));
+
+    assertThat(fabric.listAlarmChanges()).as("alarms of a full link").isEmpty();
   }
 
   private void assertSuspectedFault(String link) {

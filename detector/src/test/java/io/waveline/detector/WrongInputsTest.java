@@ -5,6 +5,7 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static io.waveline.detector.TestFabric.slowLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.InputProblem;
@@ -274,6 +275,18 @@ class WrongInputsTest {
                                 && flow.sendsDataOver(sibling)));
     assertThat(fabric.listAlarmChanges())
         .containsExactlyInAnyOrder(UPLINK + " raised", sibling + " raised");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-13", message = "alarms of healthy links")
+  void raisesNoAlarmForAHealthySiblingBehindReversedNextHops() {
+    fabric.reversedRack = 2;
+
+    exportUpwardFault(fabric, UPLINK);
+
+    assertThat(fabric.listAlarmChanges())
+        .as("alarms of healthy links")
+        .isSubsetOf(UPLINK + " raised");
   }
 
   private TestFabric withdrawSpineRoutes() {

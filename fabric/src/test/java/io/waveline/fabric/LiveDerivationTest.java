@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.CompactedFeed;
@@ -225,6 +226,16 @@ final class LiveDerivationTest {
         }
       }
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-17", message = "switches with unknown routes")
+  void outdatedEventMakesTheRoutesOfOtherRacksOverItsLinkUnknown() throws Exception {
+    startFeed(formatEvent(25_000, "t1-s2", false) + formatEvent(5_000, "t1-s2", true));
+
+    assertThat(listUnknownSwitches(waitForWatermark(30_000)))
+        .as("switches with unknown routes")
+        .contains("t2");
   }
 
   /** Runs a feed on {@code events} up to {@code watermarkMs}, and lets it take over. */

@@ -94,6 +94,21 @@ final class TakeoverTest {
     assertRoutesUnchanged(1_000, 30_000);
   }
 
+  /** Another writer has rewound the watermark to 10 s while this feed kept running. */
+  @Test
+  @ExpectedFailure(bug = "known-19", message = "t1 is unknown")
+  void liveFeedRestatesAllRoutesAfterARewindOfFiftySeconds() throws IOException {
+    CompactedFeed feed = takeOver(false, formatSnapshot(1_000), 10_000);
+    for (long timeMs = 11_000; timeMs <= 60_000; timeMs += 1_000) {
+      feed.addBatch(parseLines(timeMs == 30_000 ? formatSnapshot(timeMs) : "", timeMs));
+      feed.compactBatches(timeMs);
+    }
+
+    commitBatch(feed.createTakeover(10_000));
+
+    assertThat(isUnknownAt(20_000)).as("t1 is unknown").isFalse();
+  }
+
   private CompactedFeed takeOver(boolean replacesTables, String lines, long watermarkMs)
       throws IOException {
     CompactedFeed feed = new CompactedFeed(replacesTables);

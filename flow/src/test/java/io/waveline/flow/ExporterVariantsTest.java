@@ -17,9 +17,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -393,6 +395,37 @@ class ExporterVariantsTest {
     assertThat(resolveExporter(List.of(agent))).isEqualTo(agent);
     assertThat(resolveExporter(List.of(agent, EXPORTER))).isEqualTo(EXPORTER);
     assertThat(resolveExporter(List.of())).isEqualTo(EXPORTER);
+  }
+
+  @Test
+  void decodesFrequentlyReorderedDataFromOnePort() {
+    assertReorderedDataIsDecoded(/* portCount= */ 1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "ingest-7", message = "decoded records")
+  void decodesFrequentlyReorderedDataBehindAProxyWithFourPorts() {
+    assertReorderedDataIsDecoded(/* portCount= */ 4);
+  }
+
+  /** After the first second, a fifth of the datagrams arrive after their successor. */
+  private void assertReorderedDataIsDecoded(int portCount) {
+    Random random = new Random(1);
+    int datagramCount = 1_000;
+    sendNetflow9(1000, 0, NETFLOW9_TEMPLATE);
+    for (int sequence = 1; sequence <= datagramCount; sequence++) {
+      second = sequence / 20;
+      int port = 1000 + random.nextInt(portCount);
+      if (second > 0 && sequence < datagramCount && random.nextInt(5) == 0) {
+        sendNetflow9(1000 + random.nextInt(portCount), sequence + 1, DATA);
+        sendNetflow9(port, sequence++, DATA);
+      } else {
+        sendNetflow9(port, sequence, DATA);
+      }
+    }
+    admission.finish();
+
+    assertThat(sink.getOctets().size()).as("decoded records").isEqualTo(datagramCount);
   }
 
   private static IpAddress resolveExporter(List<IpAddress> inventory) {

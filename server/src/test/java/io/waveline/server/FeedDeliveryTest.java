@@ -505,6 +505,24 @@ public class FeedDeliveryTest {
     }
   }
 
+  @Test
+  @ExpectedFailure(bug = "known-7", message = "events after the restore")
+  void readerLearnsTheLinkOfAnAlarmThatARestoreSuperseded() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, "").start(0)) {
+      cluster.publishWindow(0);
+      Path backup = writeBackup(cluster, directory);
+      cluster.publishWindow(1, raise("edge0"));
+      cluster.stopNode(0);
+
+      restoreBackup(cluster, directory, backup);
+
+      assertThat(cluster.get("/api/v1/alarms?after=1").body())
+          .contains("restored")
+          .as("events after the restore")
+          .contains("edge0");
+    }
+  }
+
   public static HttpServer startRecordingServer(List<JsonNode> bodies) throws IOException {
     HttpServer server =
         HttpServer.create(

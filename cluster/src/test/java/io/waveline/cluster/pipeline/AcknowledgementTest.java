@@ -11,6 +11,7 @@ import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowMessageWriter;
@@ -238,6 +239,24 @@ class AcknowledgementTest {
     deliverWindow(60, createSflowMessages(60, 1, 2));
 
     assertThat(cluster.verifyWindow(0, 40).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-35", message = "answers while a majority runs")
+  void answersRegroupedRepeatsWhileTheIndexHoldersAreDown() {
+    PipelineCluster large = new PipelineCluster(7);
+    TestSender sender = large.startSender();
+    sender.sendWindows(0, 1);
+    large.waitUntil(sender::isResolved);
+    IntStream.range(0, 3).forEach(id -> large.getMachine(id).kill());
+
+    IntStream.range(0, TestFabric.RACK_COUNT / 2)
+        .forEach(index -> sender.addMessage(2 * index, 0, 4));
+    sender.advanceWatermark(1);
+
+    assertThat(large.simulation.runUntil(sender::isResolved, 60_000))
+        .as("answers while a majority runs")
+        .isTrue();
   }
 
   private Map<Frame.Outcome, Integer> deliverWindow(int window, List<FlowMessage> messages) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.consensus.ControlCluster;
 import io.waveline.consensus.ControlLog;
 import io.waveline.fabric.Device;
@@ -970,6 +971,39 @@ class CopyRecoveryTest {
 
     assertThat(cluster.getAnalyzer(0).getControlLog().findUnrepairedDamage())
         .hasValueSatisfying(message -> assertThat(message).startsWith(path));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-6", message = "verification after the disk replacement")
+  void keepsSegmentsWhenADiskIsReplacedWhileTheOtherNodesAreReady() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    publishWindows(cluster);
+    List.of(1, 2).forEach(id -> corruptSegments(cluster, id));
+    cluster.simulation.runFor(5_000);
+    List.of(1, 2).forEach(id -> cluster.waitUntil(cluster.getAnalyzer(id)::isReady));
+
+    replaceDisk(cluster, 0);
+    cluster.simulation.runFor(60_000);
+
+    assertThat(cluster.verifyWindow(1, 0).status())
+        .as("verification after the disk replacement")
+        .isEqualTo(Verification.Status.MATCH);
+  }
+
+  /** No message of that segment was acknowledged, and its sender is paused. */
+  @Test
+  @ExpectedFailure(bug = "known-37", message = "readiness of the new disk")
+  void newDiskBecomesReadyWhileAnAbsentMemberHasAPartlyStoredSegment() {
+    PipelineCluster cluster = new PipelineCluster(7);
+    killOwnerOfPartlyStoredSegment(cluster);
+    cluster.simulation.getMachine("sender1").pause();
+    cluster.simulation.runFor(10_000);
+
+    replaceDisk(cluster, 5);
+
+    assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(5)::isReady, 40_000))
+        .as("readiness of the new disk")
+        .isTrue();
   }
 
   private static void damageSegmentFiles(PipelineCluster cluster, int id, String damage)

@@ -9,6 +9,7 @@ import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.RoutePayload;
 import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
 import io.waveline.window.verdict.WindowLine;
@@ -140,6 +141,16 @@ class RouteFeedTimeoutTest {
     runSeconds(35);
 
     assertThat(getState().getRoutingWatermarkMs()).isEqualTo(watermarkMs);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-36", message = "last window after 120 s")
+  void newClusterPublishesWithUnknownRoutesIfNoFeedStarts() {
+    feeds.clear();
+
+    runSeconds(120);
+
+    assertThat(getState().getLastWindow()).as("last window after 120 s").isNotNull();
   }
 
   /** Returns the greatest age of the latest window's end. */

@@ -2,6 +2,7 @@ package io.waveline.cluster.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.protocol.Frame;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,6 +166,29 @@ class SenderTimeoutTest {
   @Test
   void expiresDeadSenderWhileThreeNodesRestartBackToBackInHalfASecond() {
     assertExpiryDuringBackToBackRestarts(1, /* downtimeMs= */ 500);
+  }
+
+  /** The Kafka connector is such a sender: it is not live, and its watermark follows its topic. */
+  @Test
+  @ExpectedFailure(bug = "known-9", message = "outcomes of the lagging sender")
+  void countsTheBacklogOfAConnectedSenderThatLagsByThirtySeconds() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender relay = cluster.startSender("relay", 0, 32);
+    TestSender connector = cluster.startSender("connector", 32, 64);
+    connector.sendWindows(0, 1);
+    relay.sendWindows(0, 1);
+    cluster.waitUntil(connector::isResolved);
+
+    for (int window = 1; window < 7; window++) {
+      relay.sendWindows(window, window + 1);
+      cluster.simulation.runFor(5_000);
+    }
+    connector.sendWindows(1, 7);
+    cluster.waitUntil(connector::isResolved);
+
+    assertThat(connector.getOutcomeCounts())
+        .as("outcomes of the lagging sender")
+        .isEqualTo(Map.of(Frame.Outcome.ACKED, 7 * 32));
   }
 
   private static void assertExpiryDuringBackToBackRestarts(int seed, long downtimeMs) {

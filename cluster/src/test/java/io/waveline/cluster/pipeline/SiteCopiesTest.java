@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.verify.Verification;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.protocol.Frame.Outcome;
 import io.waveline.storage.segment.SegmentKind;
 import io.waveline.storage.segment.StoredSegment;
@@ -79,6 +80,24 @@ class SiteCopiesTest {
     replaceDisks(cluster, 2);
 
     assertThat(cluster.verifyWindow(0, 0).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-4", message = "verification after the loss of a site")
+  void verifiesAWindowAfterAllDisksOfOneSiteAreLost() {
+    PipelineCluster cluster = new PipelineCluster(9);
+    publishWindow(cluster, cluster.startSender(), 0);
+
+    for (int id : List.of(1, 4, 7)) {
+      cluster.getMachine(id).kill();
+      cluster.getMachine(id).getDisk().wipe();
+      cluster.startNode(id);
+    }
+    cluster.simulation.runFor(60_000);
+
+    assertThat(cluster.verifyWindow(0, 0).status())
+        .as("verification after the loss of a site")
+        .isEqualTo(Verification.Status.MATCH);
   }
 
   private static void restartNodes(PipelineCluster cluster, boolean copiesAcrossZones) {

@@ -11,6 +11,7 @@ import io.waveline.cluster.pipeline.protocol.StepFailures.Remedy;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
 import io.waveline.window.verdict.WindowLine;
@@ -177,6 +178,28 @@ class StepFailureTest {
 
     assertThat(cluster.simulation.getNowMs() - startMs).isLessThan(4 * Windows.LENGTH_MS);
     cluster.assertOfflineDigests(0, 14);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-22", message = "digest of window 2")
+  void hasTheOfflineDigestsAfterAStepFailsWithoutRecords() {
+    cluster.failingSteps.failWindow(getWindowStartMs(2), FailingSteps.Mode.CHECKPOINT_IS_INVALID);
+
+    sendWindows(5);
+
+    cluster.assertOfflineDigests(0, 5);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-34", message = "publication within 30 s")
+  void publishesSoonAlthoughEveryProcessThatWorksOnAWindowIsKilled() {
+    cluster.failingSteps.failWindow(getWindowStartMs(2), FailingSteps.Mode.WORKER_IS_ALWAYS_KILLED);
+
+    sender.sendWindows(0, 5);
+
+    assertThat(cluster.simulation.runUntil(sender::isResolved, 30_000))
+        .as("publication within 30 s")
+        .isTrue();
   }
 
   private static Remedy getLoggedRemedy(PipelineCluster single) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.consensus.peer.Channel;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.protocol.Frame.Outcome;
@@ -158,6 +159,21 @@ class TiedClocksTest {
       long nowMs = getTimeMs();
       assertThat(submitWatermark(nowMs)).isEqualTo(nowMs);
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-33", message = "watermark after all clocks have passed it")
+  void completesAReducedWatermarkWithoutARepeat() {
+    startCluster(2, 0);
+    cluster.getMachine(1).jumpWallClock(-20_000);
+    long lastWatermarkMs = getTimeMs();
+    submitWatermark(lastWatermarkMs);
+
+    cluster.simulation.runFor(60_000);
+
+    assertThat(cluster.getAnalyzer(0).getState().getRoutingWatermarkMs())
+        .as("watermark after all clocks have passed it")
+        .isEqualTo(lastWatermarkMs);
   }
 
   private void startCluster(int nodeCount, int downCount) {

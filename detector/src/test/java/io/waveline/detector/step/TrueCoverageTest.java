@@ -13,6 +13,7 @@ import io.waveline.flow.decoding.MalformedDatagramException;
 import io.waveline.window.StarFabric;
 import io.waveline.window.WindowContext;
 import io.waveline.window.verdict.WindowLine;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -161,6 +162,49 @@ class TrueCoverageTest {
   @ExpectedFailure(bug = "relay-7", message = "5: 0.95")
   void statusIsRightWhenBothRelaysBeginToLoseTheFullDatagrams() throws MalformedDatagramException {
     statusIsRightInARandomScenario(1_238);
+  }
+
+  @Test
+  void windowsAreCompleteIfEachSflowSubAgentHasItsOwnCounter() throws MalformedDatagramException {
+    assertSubAgentsAreComplete(/* sharesCounter= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "ingest-6", message = "statuses without loss")
+  void windowsAreCompleteIfSflowSubAgentsShareOneCounter() throws MalformedDatagramException {
+    assertSubAgentsAreComplete(/* sharesCounter= */ true);
+  }
+
+  /** One switch sends the samples of one port in datagrams from a random one of two sub-agents. */
+  private void assertSubAgentsAreComplete(boolean sharesCounter) throws MalformedDatagramException {
+    int subAgentIdOffset = 12;
+    int sequenceOffset = 16;
+    Random random = new Random(1);
+    StarFabric fabric = new StarFabric(2);
+    WireExporter exporter = new WireExporter(Format.SFLOW, 0, 1, START_MS - 86_400_000, random);
+    byte[] checkpoint = {};
+    int[] sequences = {1_000_000, 2_000_000};
+    List<WindowLine.Status> statuses = new ArrayList<>();
+    for (int window = 0; window < WINDOW_COUNT; window++) {
+      messages.clear();
+      for (int offsetMs = 0; offsetMs < WINDOW_MS; offsetMs += DATAGRAM_INTERVAL_MS) {
+        long timeMs = START_MS + (long) window * WINDOW_MS + offsetMs;
+        int subAgentId = random.nextInt(2);
+        byte[] payload = exporter.encodeDatagram(timeMs, 6);
+        ByteBuffer.wrap(payload).putInt(subAgentIdOffset, subAgentId);
+        ByteBuffer.wrap(payload)
+            .putInt(sequenceOffset, sequences[sharesCounter ? 0 : subAgentId]++);
+        deliverDatagram(payload, 0, timeMs, 0);
+      }
+      WindowResult result =
+          WindowAnalyzer.analyze(fabric.createContext(window, fabric), checkpoint, messages);
+      checkpoint = result.checkpoint();
+      assertThat(result.verdict().window().recordCount()).isEqualTo(6L * messages.size());
+      statuses.add(result.verdict().window().status());
+    }
+    assertThat(statuses.subList(FIRST_CHECKED_WINDOW, WINDOW_COUNT))
+        .as("statuses without loss")
+        .containsOnly(WindowLine.Status.COMPLETE);
   }
 
   private void assertStatusIsRight(Scenario scenario, Random random)

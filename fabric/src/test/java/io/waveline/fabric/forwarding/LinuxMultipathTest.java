@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.fabric.Device;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.TopologyBuilder;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.fabric.tracing.FlowBatch;
@@ -84,6 +87,36 @@ final class LinuxMultipathTest {
   void refusesTheSeedThatTheKernelReplaces() {
     assertThatThrownBy(() -> createTopology("3", "0", "10.0.0.1", "10.0.1.1"))
         .hasMessageContaining("ecmp_seed");
+  }
+
+  /** The kernel hashes the outer packet, whose UDP source port no record states. */
+  @Test
+  @ExpectedFailure(bug = "ingest-5", message = "possible uplinks of an encapsulated flow")
+  void tracesAllUplinksOfAVtep() {
+    Topology underlay = createTopology("3", "12345", "10.0.0.1", "10.0.1.1");
+    TopologyBuilder builder = new TopologyBuilder();
+    for (int index = 0; index < underlay.getDeviceCount(); index++) {
+      Device device = underlay.getDevice(index);
+      builder.addDevice(
+          device.isHost() ? device : device.withVtepAddress(IpAddress.ofIpv4(0xc633_6401 + index)));
+    }
+    IntStream.range(0, underlay.getLinkCount())
+        .mapToObj(underlay::getLink)
+        .forEach(builder::addLink);
+    Topology overlay = builder.build();
+    RoutingHistory history = new RoutingHistory();
+    int[] uplinks = IntStream.range(FIRST_IFINDEX, FIRST_IFINDEX + 7).toArray();
+    history.apply(
+        RouteBatch.of(
+            List.of(new RouteUpdate(0, "router", Prefix.parse("0.0.0.0/0"), uplinks)), 10));
+    FlowKey key =
+        new FlowKey(IpAddress.parse("10.0.0.1"), IpAddress.parse("10.0.1.1"), 40_000, 443, 6);
+
+    Tracer tracer = new Tracer(history.getView(overlay, 1, 10));
+
+    assertThat(tracer.traceFlow(key, 5, 5).hops().get(1).directedLinks())
+        .as("possible uplinks of an encapsulated flow")
+        .hasSameSizeAs(uplinks);
   }
 
   private static Topology createTopology(

@@ -2,6 +2,7 @@ package io.waveline.cluster.pipeline.localizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class SkipPolicyTest {
@@ -97,6 +98,16 @@ class SkipPolicyTest {
 
     assertThat(policy.countWindowsToSkip(15)).isZero();
     assertThat(policy.countWindowsToSkip(16)).isEqualTo(14);
+  }
+
+  /** These windows take 210 s to analyze, and the same service times without throttling skip. */
+  @Test
+  @ExpectedFailure(bug = "known-30", message = "windows to skip")
+  void skipsABacklogThatWouldMissTheDeadlineUnderThrottling() {
+    policy.recordThrottling();
+    commitWindows(14_000, 14_000, 14_000, 14_000, 14_000, 14_000, 14_000, 14_000);
+
+    assertThat(policy.countWindowsToSkip(15)).as("windows to skip").isPositive();
   }
 
   private void commitWindows(long... serviceTimesMs) {
