@@ -5,7 +5,9 @@ import static io.waveline.protocol.Frame.Outcome.LATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.window.verdict.WindowLine;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,5 +57,41 @@ class SheddingTest {
     assertThat(cluster.getStatistics(0).shedMessageCount())
         .isEqualTo((long) sender.getOutcomeCounts().get(LATE));
     cluster.assertOfflineDigests(0, WINDOW_COUNT);
+  }
+
+  /** Three senders deliver a backlog of eight windows, each of 3.2 times the size of the buffer. */
+  @Test
+  @ExpectedFailure(bug = "known-28", message = "peak of the buffered bytes")
+  void buffersAtMostOneAndAHalfTimesItsLimitInABacklogOfOversizedWindows() {
+    long bufferBytes =
+        400L
+            * TestFabric.createMessage(
+                    0, 0, PipelineCluster.getWindowStartMs(0), RECORDS_PER_MESSAGE)
+                .getLength();
+    PipelineCluster cluster = new PipelineCluster(1, bufferBytes, PipelineCluster.RETENTION);
+    cluster.failingSteps.setWorkerCostMs(3_000);
+    int senderCount = 3;
+    int windowCount = 8;
+    for (int firstRack = 0; firstRack < senderCount; firstRack++) {
+      TestSender sender = cluster.startSender();
+      for (long index = 0; index < 20L * windowCount; index++) {
+        long exportTimeMs = PipelineCluster.getWindowStartMs(0) + index / 4 * 1000;
+        for (int rack = firstRack; rack < TestFabric.RACK_COUNT; rack += senderCount) {
+          sender.addMessage(
+              TestFabric.createMessage(
+                  rack, RECORDS_PER_MESSAGE * index, exportTimeMs, RECORDS_PER_MESSAGE));
+        }
+      }
+      sender.advanceWatermark(windowCount);
+      cluster.simulation.runFor(300);
+    }
+
+    long peakBytes = 0;
+    for (int elapsedMs = 0; elapsedMs < 40_000; elapsedMs += 10) {
+      cluster.simulation.runFor(10);
+      peakBytes = Math.max(peakBytes, cluster.getStatistics(0).bufferedBytes());
+    }
+
+    assertThat(peakBytes).as("peak of the buffered bytes").isLessThanOrEqualTo(bufferBytes * 3 / 2);
   }
 }
