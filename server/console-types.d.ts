@@ -36,6 +36,7 @@ interface FeedEvent {
   locations?: Link[];
   precision?: { at_40_faults: number; at_150_faults: number };
   group?: number;
+  parts?: EventGroup[];
 }
 interface AlarmEvent extends FeedEvent {
   caveat?: string;
@@ -72,7 +73,9 @@ interface Maintenance {
   device?: string;
   region?: string;
   reason: string;
+  start_ms: number;
   end_ms: number;
+  state?: "scheduled" | "active" | "ended";
 }
 
 interface Analyzer {
@@ -82,6 +85,7 @@ interface Analyzer {
 }
 interface ClusterStatus {
   monitoring: Monitoring;
+  replay: boolean;
   cluster_id: string;
   has_topology: boolean;
   node_id: number;
@@ -101,7 +105,12 @@ interface ClusterStatus {
 interface NodeStatus {
   blob_bytes: number;
   blobs_complete: boolean;
-  pipeline: { owned_shard_count: number; buffered_bytes: number; stored_segment_bytes: number };
+  pipeline: {
+    owned_shard_count: number;
+    buffered_bytes: number;
+    stored_segment_bytes: number;
+    sender_connection_count: number;
+  };
 }
 interface Exporter {
   address: string;
@@ -115,6 +124,7 @@ interface InputProblem {
   subjects: { name: string }[];
 }
 interface Verdict {
+  window: WindowLine;
   exporters: {
     reporting_count: number;
     lossy_count: number;
@@ -215,6 +225,7 @@ interface Overview {
   alarms: AlarmEvent[];
   advisories: AdvisoryEvent[];
   maintenance: Maintenance[];
+  alarm_windows_ms: number[];
   alarm_event_count: number;
   advisory_event_count: number;
 }

@@ -9,6 +9,7 @@ import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.sensitivity.LinkRotation;
 import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.TransitSearch;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import io.waveline.window.verdict.Diagnostics.RecordCounts;
@@ -65,6 +66,7 @@ final class LinkClassifier {
       float[] expectedByGroup, float[] observedByGroup, BitSet unusualLinks) {}
 
   private final WindowContext context;
+  private final TransitSearch transitSearch;
   private final LinkRotation rotation;
   private final BitSet unusualLinks;
   private final Topology topology;
@@ -127,6 +129,7 @@ final class LinkClassifier {
     observedByGroup = sums.observedByGroup;
     unusualLinks = sums.unusualLinks;
     rotation = state.rotation();
+    transitSearch = new TransitSearch(context.routing());
     minExpectedCount =
         computeMinExpectedCount(topology.getDirectedLinkCount())
             * observation.counts().getTraceStride();
@@ -282,7 +285,7 @@ final class LinkClassifier {
     // A sample of the traces can miss all records of a link between switches.
     boolean isSampled = !topology.isHostLink(link) && observation.counts().getTraceStride() > 1;
     silentLinks.addWindow(link, context.startMs(), observedCount > 0 || isSampled);
-    if (observedCount == 0 && !context.routing().isRoutedEitherWay(link)) {
+    if (observedCount == 0 && isUnrouted(link)) {
       return stoppedCause == Cause.UNTRACEABLE ? Cause.UNTRACEABLE : Cause.UNROUTED_LINKS;
     }
     if (observation.isWarmingUp() || records.scored() == 0) {
@@ -326,6 +329,10 @@ final class LinkClassifier {
       return Cause.UNCOVERED_LINKS;
     }
     return findCauseWithUsualRecords(link);
+  }
+
+  private boolean isUnrouted(int link) {
+    return !context.routing().isRoutedEitherWay(link) || transitSearch.isDrained(link);
   }
 
   private @Nullable Cause findCauseWithUsualRecords(int link) {

@@ -37,7 +37,7 @@ class UnmonitoredLinksTest {
     assertThat(countLinksAfter(1)).isEqualTo(Map.of(Cause.UNCOVERED_LINKS, 2));
     fabric.idleHostCount = 0;
     fabric.avoidSpine(1);
-    assertThat(countLinksAfter(3)).isEqualTo(Map.of(Cause.STOPPED_RECORDS, TestFabric.RACK_COUNT));
+    assertThat(countLinksAfter(3)).isEqualTo(Map.of(Cause.UNROUTED_LINKS, TestFabric.RACK_COUNT));
     fabric.silentRack = 1;
     assertThat(countLinksAfter(1)).isEqualTo(Map.of(Cause.INCOMPLETE_WINDOW, LINK_COUNT));
   }

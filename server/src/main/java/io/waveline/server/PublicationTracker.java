@@ -33,6 +33,11 @@ public final class PublicationTracker {
     return isLive;
   }
 
+  /** Returns whether a relay or another sender is connected to this node. */
+  public boolean hasSenderConnection() {
+    return analyzer.getPipeline().getStatistics().senderConnectionCount() > 0;
+  }
+
   /** Returns the median of the wall clocks of this node and a few peers. */
   public long getClusterTimeMs() {
     return analyzer.getStateLog().getClocks().estimateMedianMs(nextWindowStartMs);

@@ -109,7 +109,7 @@ class ConsoleInvestigationTest {
     openConsole(width);
 
     assertThat(listCells("What the open events share", "Shared"))
-        .containsExactly("Device agg1", "Pod of agg0", "Nothing");
+        .containsExactly("Device agg1", "Pod of agg0", "Device tor2");
     assertThat(listCells("Open advisories", "Advisory")).containsExactly("A2", "A3", "A1");
     assertThat(listCells("Open advisories", "Certainty").get(1)).isEqualTo("not measured");
     assertThat(listCells("Open alarms", "Certainty"))

@@ -190,6 +190,10 @@ public final class TestCluster implements AutoCloseable {
     return ports.get(3 * id);
   }
 
+  int getIngestPort(int id) {
+    return ports.get(3 * id + 1);
+  }
+
   public int waitForLeader() throws Exception {
     List<Integer> leaders = new ArrayList<>();
     waitUntil(

@@ -137,10 +137,14 @@ final class TwoPodCluster implements AutoCloseable {
   }
 
   void setLinks(String links) {
+    setInventory(DEVICES, links);
+  }
+
+  void setInventory(String devices, String links) {
     EncodedTopology topology =
         EncodedTopology.of(
             Topology.parse(
-                DEVICES.getBytes(StandardCharsets.UTF_8), links.getBytes(StandardCharsets.UTF_8)));
+                devices.getBytes(StandardCharsets.UTF_8), links.getBytes(StandardCharsets.UTF_8)));
     assertThat(
             nodes
                 .getNode(0)

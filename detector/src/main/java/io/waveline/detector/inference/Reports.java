@@ -249,7 +249,7 @@ public final class Reports {
           + (location.isSingleLink() ? "" : "; " + location.description());
     }
     if (candidate.countQuietWindows() > 0 && assessment.attribution().isEmpty()) {
-      return "the alarm stays open until the link has proved healthy";
+      return "the link has not proved healthy since its alarm";
     }
     return candidate.getAlarmReason().isEmpty()
         ? "the link's flows are still slow"

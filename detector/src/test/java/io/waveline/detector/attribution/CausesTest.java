@@ -307,6 +307,10 @@ class CausesTest {
   void attributesMistracedFlowsToANearbyQueue() {
     link.nearbyQueue = Optional.of(new AttributionInput.NearbyQueue("L2", 1, 50));
     assertOnlyCause(fillCoreQueue(), CountCause.NEARBY_CONGESTION, Category.UNSPECIFIC);
+    assertThat(link.attributeCause().findLeadingAlternative().comparison().toString())
+        .as("a full link need not be in the state 'congested'")
+        .contains("a queue on link L2")
+        .doesNotContain("congested");
   }
 
   private TestLink fillCoreQueue() {

@@ -48,14 +48,18 @@ final class ClusterEndpoints {
     Monitoring monitoring = ClusterMonitoring.assess(node);
     Responses.streamJson(
         context,
-        node.query(analyzer -> ClusterStatus.collect(analyzer, clusterId, secure, monitoring)));
+        node.query(
+            analyzer ->
+                ClusterStatus.collect(
+                    analyzer, clusterId, secure, monitoring, node.getPublication().isLive())));
   }
 
   private Monitoring assessMonitoring(Context context) {
     return TimeSelection.findPastWindow(node, context)
         .map(
             window ->
-                Monitoring.ofVerdict(window.loadVerdict(node), node.loadTopology().getLinkCount()))
+                Monitoring.ofVerdict(
+                    window.loadVerdict(node), window.loadRoutes(node).getTopology().getLinkCount()))
         .orElseGet(() -> ClusterMonitoring.assess(node));
   }
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodeId the node that answered
  * @param analysisVersion the active one
+ * @param replay whether window times are those of a dataset, and do not follow the clock
  */
 public record ClusterStatus(
     String clusterId,
@@ -37,6 +38,7 @@ public record ClusterStatus(
     Map<String, Long> regionWatermarksMs,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<ExpiredRouteFeed> expiredRouteFeeds,
     Monitoring monitoring,
+    @Nullable Boolean replay,
     @Nullable Long firstWindowStartMs,
     @Nullable WindowLine lastWindow,
     @Nullable Skip lastSkip,
@@ -72,7 +74,7 @@ public record ClusterStatus(
       boolean alive) {}
 
   static ClusterStatus collect(
-      Analyzer analyzer, String clusterId, boolean secure, Monitoring monitoring) {
+      Analyzer analyzer, String clusterId, boolean secure, Monitoring monitoring, boolean isLive) {
     Membership membership = analyzer.getControlLog();
     ClusterState state = analyzer.getState();
     CommittedWindow lastWindow = state.getLastWindow();
@@ -92,6 +94,7 @@ public record ClusterStatus(
         regionWatermarksMs,
         ExpiredRouteFeed.listFeeds(state),
         monitoring,
+        lastWindow != null && !isLive,
         Responses.toNullableTimeMs(state.getFirstWindowStartMs()),
         lastWindow == null ? null : lastWindow.line(),
         lastSkip == null

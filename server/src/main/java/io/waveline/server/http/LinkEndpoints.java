@@ -181,7 +181,9 @@ public final class LinkEndpoints {
               node.query(analyzer -> analyzer.getState().getDrains().getReservations(endMs)));
       explanation = explanation.map(drain::restrictAdvice);
     }
-    Optional<LinkLosses.Estimate> loss = LinkLosses.findDetectableLoss(node, snapshot, id);
+    Optional<LinkLosses.Estimate> loss =
+        LinkLosses.findDetectableLoss(node, snapshot, id)
+            .filter(estimate -> health.canNameLoss(link, estimate.rate()));
     Responses.sendJson(
         context,
         new LinkStatus(

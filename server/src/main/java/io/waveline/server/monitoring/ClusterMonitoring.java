@@ -89,7 +89,8 @@ public final class ClusterMonitoring {
         : !state.isWindowRouted(state.getNextWindowStartMs())) {
       outages.put(GapCause.ROUTE_FEED, describeSlowestFeeds(state));
     }
-    if (state.getSenders().isEmpty()) {
+    // The last sender stays registered after its exit, so that its backlog is not late.
+    if (state.getSenders().isEmpty() || !publication.hasSenderConnection()) {
       outages.put(GapCause.SENDERS, List.of());
     }
     return outages.isEmpty() ? Map.of(GapCause.WINDOWS, List.of()) : outages;

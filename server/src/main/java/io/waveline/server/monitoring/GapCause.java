@@ -14,7 +14,7 @@ public enum GapCause {
   SENDERS("no relay is sending records", "Start a relay, and point the switches' export at it."),
   WINDOWS(
       "no window has been published in the last 30 s",
-      "Check each relay with 'waveline doctor --relay DIR', then the analyzers' load and logs."),
+      "On a new cluster, wait: its first window needs records, and routes beyond their time. Otherwise check each relay with 'waveline doctor --relay DIR', then the analyzers' load and logs."),
   PUBLICATION_LAG(
       "publication has fallen more than 90 s behind",
       "Check whether the route feed or a relay lags, then the analyzers' load."),

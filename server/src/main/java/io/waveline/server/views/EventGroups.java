@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Groups open alarms and advisories by the smallest part of the fabric that they share. */
 final class EventGroups {
@@ -38,7 +39,10 @@ final class EventGroups {
     NONE
   }
 
-  /** {@code events} are ranked. */
+  /** One part of the fabric. */
+  record Part(Scope scope, String name) {}
+
+  /** {@code events} are ranked, and are those of the part that no smaller group has. */
   record Group(Scope scope, String name, List<FeedEvent> events) {}
 
   EventGroups(Topology topology, Pods pods) {
@@ -54,11 +58,12 @@ final class EventGroups {
     List<Group> groups = new ArrayList<>();
     for (Scope scope : Scope.values()) {
       Map<String, List<Integer>> indexesByName = new TreeMap<>();
-      for (int index : ungrouped.stream().toArray()) {
-        listSharedParts(scope, ranked.get(index))
-            .forEach(
-                name -> indexesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(index));
+      for (int index = 0; index < ranked.size(); index++) {
+        for (String name : listSharedParts(scope, ranked.get(index))) {
+          indexesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(index);
+        }
       }
+      indexesByName.values().removeIf(indexes -> indexes.size() == 1 && scope != Scope.NONE);
       // A greedy cover. A part that has lost events to a larger one is queued again.
       PriorityQueue<Map.Entry<String, List<Integer>>> parts =
           new PriorityQueue<>(Comparator.comparingInt(part -> -part.getValue().size()));
@@ -68,7 +73,7 @@ final class EventGroups {
         List<Integer> indexes = part.getValue();
         if (indexes.removeIf(index -> !ungrouped.get(index))) {
           parts.add(part);
-        } else if (indexes.size() > 1 || scope == Scope.NONE) {
+        } else if (!indexes.isEmpty()) {
           indexes.forEach(ungrouped::clear);
           groups.add(new Group(scope, part.getKey(), indexes.stream().map(ranked::get).toList()));
         }
@@ -81,6 +86,14 @@ final class EventGroups {
                 group -> -group.events.stream().filter(AlarmEvent.class::isInstance).count())
             .thenComparingInt(group -> -group.events.size()));
     return groups;
+  }
+
+  /** Returns the parts that contain {@code event}, whether or not another event shares them. */
+  List<Part> listContainingParts(FeedEvent event) {
+    return Stream.of(Scope.values())
+        .filter(scope -> scope != Scope.NONE)
+        .flatMap(scope -> listSharedParts(scope, event).stream().map(name -> new Part(scope, name)))
+        .toList();
   }
 
   /** Orders by kind, and then by the number of slow flows. */
@@ -108,7 +121,10 @@ final class EventGroups {
     return switch (scope) {
       case DEVICE -> ends.stream().map(topology::getDeviceName).toList();
       case REGION_PAIR -> regions.size() == 1 ? List.of() : List.of(String.join(" and ", regions));
-      case POD -> List.of(pods.getPod(ends.getFirst()).name());
+      case POD ->
+          pods.listLinkPodIndexes(link)
+              .mapToObj(index -> pods.listPods().get(index).name())
+              .toList();
       case REGION, NONE -> regions;
     };
   }

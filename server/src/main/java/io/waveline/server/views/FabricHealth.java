@@ -9,6 +9,7 @@ import io.waveline.server.monitoring.Monitoring;
 import io.waveline.server.views.Health.State;
 import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.DetectableLosses;
 import io.waveline.window.verdict.Diagnostics;
 import io.waveline.window.verdict.ExporterReport;
 import io.waveline.window.verdict.Findings;
@@ -98,7 +99,13 @@ public final class FabricHealth {
       String device = topology.getDeviceName(topology.getSourceDevice(2 * link + direction));
       health = Health.selectWorse(linkHealthByDevice.getOrDefault(device, health), health);
     }
-    health = Health.selectWorse(health, maintenance.findLinkHealth(link).orElse(health));
+    Health period = maintenance.findLinkHealth(link).orElse(null);
+    if (period != null) {
+      health =
+          health.state().compareTo(period.state()) < 0
+              ? new Health(health.state(), health.reason() + " " + period.reason())
+              : period;
+    }
     return isDrained(id)
         ? Health.selectWorse(
             health, new Health(State.DRAINED, "The routes lead no traffic over this link."))
@@ -113,6 +120,17 @@ public final class FabricHealth {
     Topology analyzed = routing.getTopology();
     int index = analyzed.equals(topology) ? link : analyzed.findLink(topology.getLinkId(link));
     return index != Topology.NONE && !unmonitoredLinks.get(index);
+  }
+
+  /**
+   * Returns whether {@code lossRate} on {@code link} could be named, given that the link's usual
+   * records would show it. A link that shows only heavy loss does not count as monitored.
+   */
+  public boolean canNameLoss(int link, double lossRate) {
+    return !isDrained(topology.getLinkId(link))
+        && maintenance.findLinkHealth(link).isEmpty()
+        && (isMonitored(link)
+            || lossRate > DetectableLosses.RATES.get(DetectableLosses.MAX_MONITORED_STEP));
   }
 
   /** A host shares the state of its link; a switch shares only its links' problems. */

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 public final class HostNames {
   private static final Pattern AUTHORITY =
       Pattern.compile(
-          "(?:[\\w+.-]+://(?:[^/@]*@)?)?(?:\\[(?<ipv6>[^\\]]+)]|(?<host>[^\\s:/]+?)\\.?)(?::\\d{1,5})?(?<path>/.*)?");
+          "(?:[\\w+.-]+://(?:[^/?#@]*@)?)?(?:\\[(?<ipv6>[^\\]]+)]|(?<host>[^\\s:/?#]+?)\\.?)(?::\\d{1,5})?(?<path>[/?#].*)?");
 
   private HostNames() {}
 

@@ -44,9 +44,16 @@ public final class Pods {
     return pods.get(getPodIndex(device));
   }
 
-  /** Returns the pod of the link's lower end, as an index into {@link #listPods}. */
-  int getLinkPodIndex(int link) {
-    return getPodIndex(topology.getSourceDevice(2 * link));
+  /**
+   * Returns the pod of the link's lower end, or those of both ends if they are in different
+   * regions, as indexes into {@link #listPods}.
+   */
+  IntStream listLinkPodIndexes(int link) {
+    int lower = topology.getSourceDevice(2 * link);
+    int upper = topology.getTargetDevice(2 * link);
+    return topology.getRegionIndex(lower) == topology.getRegionIndex(upper)
+        ? IntStream.of(getPodIndex(lower))
+        : IntStream.of(getPodIndex(lower), getPodIndex(upper)).distinct();
   }
 
   private int getPodIndex(int device) {

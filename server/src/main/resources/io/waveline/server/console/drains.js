@@ -4,7 +4,7 @@ import { formatTime } from "./format.js";
 import { createWriteForm } from "./forms.js";
 import { describeEnd } from "./links.js";
 import { createPagedTable, createTable } from "./tables.js";
-import { getSelectedMs } from "./time.js";
+import { addSelectedTime, getSelectedMs, getTimeParameter, WINDOW_MS } from "./time.js";
 
 /** @type {Record<Drain["state"], Tone>} */
 const STATE_TONES = {
@@ -34,12 +34,24 @@ const isOpen = ({ state }) => ["pending", "granted", "drained", "returned"].incl
 /** @type {(drain: Drain) => boolean} */
 const isUndoAdvised = (drain) => drain.state === "drained" && drain.outcome?.undo_advised === true;
 
-/** @type {(drain: Drain) => boolean} */
-function isOpenAtSelectedTime(drain) {
+/**
+ * Returns the selected time on the wall clock, which drains use, or Infinity for the present. In a
+ * replay, that is when the selected window was published.
+ * @type {(cluster: ClusterStatus) => Promise<number>}
+ */
+async function loadClockMs({ replay }) {
   const timeMs = getSelectedMs();
-  if (timeMs === undefined) return isOpen(drain);
-  return (drain.granted_ms ?? Infinity) <= timeMs && (isOpen(drain) || drain.updated_ms > timeMs);
+  if (timeMs === undefined || !replay) return timeMs ?? Infinity;
+  /** @type {WindowLine[]} */
+  const [line] = await getJsonLines(`windows?limit=1&from_ms=${timeMs - (timeMs % WINDOW_MS)}`);
+  return line?.published_ms ?? Infinity;
 }
+
+/** @type {(drains: Drain[], clockMs: number) => Drain[]} */
+const selectOpenDrains = (drains, clockMs) =>
+  drains.filter(
+    (drain) => drain.requested_ms <= clockMs && (isOpen(drain) || drain.updated_ms > clockMs),
+  );
 
 /**
  * Returns the latest change first, after the drains that should be undone.
@@ -97,28 +109,41 @@ function createOpenSection(drains) {
   const timeMs = getSelectedMs();
   return createSection(
     timeMs === undefined ? "Open drains" : `Open drains at ${formatTime(timeMs)}`,
-    createDrainTable("open drains", drains.filter(isOpenAtSelectedTime), "No open drains."),
+    createDrainTable("open drains", drains, "No open drains."),
   );
 }
 
 /**
  * Returns nothing if no drain is open.
- * @type {() => Promise<Content>}
+ * @type {(cluster: ClusterStatus) => Promise<Content>}
  */
-export async function loadOpenDrainSection() {
-  const drains = await loadDrains(`open=${getSelectedMs() === undefined}`);
-  return drains.some(isOpenAtSelectedTime) ? createOpenSection(drains) : [];
+export async function loadOpenDrainSection(cluster) {
+  const drains = selectOpenDrains(
+    await loadDrains(`open=${getSelectedMs() === undefined}`),
+    await loadClockMs(cluster),
+  );
+  return drains.length > 0 ? createOpenSection(drains) : [];
 }
 
-/** @type {(link: string) => Promise<Content>} */
-export async function loadLinkDrainSection(link) {
-  const drains = await loadDrains(`link=${encodeURIComponent(link)}`);
-  const open = drains.find((drain) => isOpen(drain) && drain.state !== "pending");
+/** @type {(link: string, cluster: ClusterStatus) => Promise<Content>} */
+export async function loadLinkDrainSection(link, cluster) {
+  const clockMs = await loadClockMs(cluster);
+  const drains = (await loadDrains(`link=${encodeURIComponent(link)}`)).filter(
+    (drain) => drain.requested_ms <= clockMs,
+  );
   return createSection(
     "Drains of this link",
     createDrainTable("drains", drains, "None."),
-    getSelectedMs() !== undefined ? [] : open ? createReleaseForm(open) : createRequestForm(link),
+    getSelectedMs() === undefined ? createAction(link, drains.find(isOpen)) : [],
   );
+}
+
+/** @type {(link: string, open: Drain | undefined) => Content} */
+function createAction(link, open) {
+  if (open === undefined) return createRequestForm(link);
+  return open.state === "pending"
+    ? createElement("p", { role: "status" }, `Still waiting for the decision on ${open.id}.`)
+    : createReleaseForm(open);
 }
 
 /** @type {(link: string) => Content} */
@@ -131,7 +156,7 @@ const createRequestForm = (link) => [
     reason: { inputName: "reason", maxLength: 1000, createBody: (reason) => ({ link, reason }) },
   }),
   createNote(
-    "The decision takes up to 25 s. Waveline never changes a switch: after a grant, you or your automation drain the link.",
+    "The decision takes up to 45 s. Waveline never changes a switch: after a grant, you or your automation drain the link.",
   ),
 ];
 
@@ -168,19 +193,24 @@ const createBudgetSection = (budget) =>
   );
 
 /** @type {PageRenderer} */
-export async function renderDrains() {
-  /** @type {[Drain[], DrainBudget]} */
-  const [drains, budget] = await Promise.all([loadDrains(""), getJson("drain-budget")]);
-  const timeMs = getSelectedMs() ?? Infinity;
+export async function renderDrains(_parameters, cluster) {
+  // The analyzer refuses a time that is not published, as it does for the other pages.
+  if (getTimeParameter() !== null) await getJson(addSelectedTime("monitoring"));
+  /** @type {[Drain[], DrainBudget, number]} */
+  const [drains, budget, clockMs] = await Promise.all([
+    loadDrains(""),
+    getJson("drain-budget"),
+    loadClockMs(cluster),
+  ]);
   return [
     createElement("h1", {}, "Drains"),
-    createOpenSection(drains),
+    createOpenSection(selectOpenDrains(drains, clockMs)),
     createBudgetSection(budget),
     createSection(
       "Refused and ended drains",
       createDrainTable(
         "ended drains",
-        drains.filter((drain) => !isOpen(drain) && drain.updated_ms <= timeMs),
+        drains.filter((drain) => !isOpen(drain) && drain.updated_ms <= clockMs),
         "None. Request a drain on its link's page.",
       ),
     ),

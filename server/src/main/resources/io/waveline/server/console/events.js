@@ -211,7 +211,7 @@ export async function replaceDrainAdvice(alarms, cluster) {
       /** @type {{ safe_to_drain?: boolean, drain_reason?: string } | undefined} */
       let latest = explained;
       // A verdict does not count the granted drains, but the link's status does.
-      if (verdict !== undefined && explained?.safe_to_drain !== false) {
+      if (verdict !== undefined && alarm.locations?.length && explained?.safe_to_drain !== false) {
         latest =
           requestCount++ < MAX_ADVICE_REQUEST_COUNT
             ? await getJson(`links/${encodeURIComponent(alarm.link)}`)

@@ -42,7 +42,7 @@ export function createFabricMap(pods) {
       ),
     ),
     createNote(
-      "Each tile is a pod or a region's core; open it to see its switches. Red counts alarms, and amber advisories. Dashed: under half of its links are monitored.",
+      "Each tile is a pod or a region's core; open it to see its switches. Red counts alarms, and amber advisories. A link between a pod and its core counts for the pod. Dashed: under half of its links are monitored.",
     ),
   ];
 }

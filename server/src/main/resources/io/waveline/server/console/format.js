@@ -30,13 +30,13 @@ export const formatClock = (timeMs) => new Date(timeMs).toISOString().slice(11, 
 export const formatTime = (timeMs) =>
   `${new Date(timeMs).toISOString().slice(0, 10)} ${formatClock(timeMs)} UTC`;
 
-/** @type {(durationMs: number) => string} */
-export function formatDuration(durationMs) {
-  const seconds = Math.round(durationMs / 1000);
+/** @type {(durationMs: number, roundValue?: (value: number) => number) => string} */
+export function formatDuration(durationMs, roundValue = Math.round) {
+  const seconds = roundValue(durationMs / 1000);
   if (seconds < 120) return `${seconds} s`;
   return seconds < 7200
-    ? `${Math.round(seconds / 60)} min`
-    : `${formatCount(Math.round(seconds / 3600))} h`;
+    ? `${roundValue(seconds / 60)} min`
+    : `${formatCount(roundValue(seconds / 3600))} h`;
 }
 
 /** @type {(ageMs: number) => string} */

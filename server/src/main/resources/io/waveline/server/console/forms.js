@@ -1,5 +1,6 @@
-import { describeFailure, sendRequest } from "./api.js";
+import { ApiError, describeFailure, NO_RESPONSE, sendRequest } from "./api.js";
 import { createElement, requestRefresh } from "./elements.js";
+import { formatClock } from "./format.js";
 
 /** The decision on a drain takes up to 25 s. */
 const WRITE_TIMEOUT_MS = 30_000;
@@ -13,14 +14,26 @@ const WRITE_TIMEOUT_MS = 30_000;
  * @property {{ inputName: string, maxLength: number, createBody: (reason: string) => object }} [reason]
  */
 
+/**
+ * The text stays until the next request, so it says nothing about the analyzer's present state.
+ * @type {(failure: unknown) => string}
+ */
+function describeWriteFailure(failure) {
+  if (!(failure instanceof ApiError && [NO_RESPONSE, 503].includes(failure.status))) {
+    return describeFailure(failure);
+  }
+  const cause = failure.status === NO_RESPONSE ? "" : ` (${failure.message})`;
+  return `The request was not confirmed by ${formatClock(Date.now())} UTC${cause}. It may still take effect.`;
+}
+
 /** @type {(action: WriteAction) => HTMLElement} */
 export function createWriteForm({ key, label, method, path, reason }) {
   const reasonInput = createElement("input", {
     name: reason?.inputName ?? "",
     required: "",
     maxlength: String(reason?.maxLength),
-    placeholder: "Reason",
-    "aria-label": "Reason",
+    placeholder: `Reason to ${label.toLowerCase()}`,
+    "aria-label": `Reason to ${label.toLowerCase()}`,
   });
   const token = createElement("input", {
     type: "password",
@@ -60,10 +73,10 @@ export function createWriteForm({ key, label, method, path, reason }) {
         },
         WRITE_TIMEOUT_MS,
       );
-      requestRefresh();
     } catch (failure) {
-      outcome.textContent = describeFailure(failure);
+      outcome.textContent = describeWriteFailure(failure);
     }
+    requestRefresh();
     button.disabled = false;
   });
   return form;

@@ -29,16 +29,27 @@ function describeGroup({ scope, name }) {
   }
 }
 
+/** @type {(event: FeedEvent, selected: EventGroup, groups: EventGroup[]) => boolean} */
+const isInGroup = ({ group = -1, parts = [] }, selected, groups) =>
+  selected.scope === "none"
+    ? groups[group]?.scope === "none"
+    : parts.some(({ scope, name }) => scope === selected.scope && name === selected.name);
+
 /** @type {(overview: Overview) => Content} */
 export function createGroupSection({ groups, alarms, advisories }) {
   if (groups.every(({ scope }) => scope === "none")) return [];
-  const eventsByGroup = Map.groupBy([...alarms, ...advisories], ({ group }) => group);
+  const events = [...alarms, ...advisories];
   return createSection(
     "What the open events share",
     createPagedTable(
       "groups",
       ["Shared", "Events", "Symptom", "Began", "Certainty"],
-      groups.map((group, index) => createGroupRow(group, eventsByGroup.get(index) ?? [])),
+      groups.map((group) =>
+        createGroupRow(
+          group,
+          events.filter((event) => isInGroup(event, group, groups)),
+        ),
+      ),
       "",
       GROUPS_PER_PAGE,
     ),
@@ -64,7 +75,7 @@ function createGroupRow(group, events) {
     describeGroup(group),
     createElement("a", { href: getPageUrl("group", { ...group }) }, counts.flat().join(", ")),
     symptoms.length > 2 ? `${symptoms.length} different ones` : symptoms.join(", "),
-    `${spreadMs === 0 ? "At" : `Within ${formatDuration(spreadMs)} from`} ${formatTime(Math.min(...onsetsMs))}`,
+    `${spreadMs === 0 ? "At" : `Within ${formatDuration(spreadMs, Math.ceil)} from`} ${formatTime(Math.min(...onsetsMs))}`,
     events.slice(0, 1).map(describePrecision),
   ];
 }
@@ -77,12 +88,11 @@ export async function renderGroup(parameters, cluster) {
   });
   /** @type {Overview} */
   const overview = await getJson(addSelectedTime("overview"));
-  const index = overview.groups.findIndex(
-    ({ scope, name }) => scope === selected.scope && name === selected.name,
-  );
   return [
     createElement("h1", {}, "Events that share: ", describeGroup(selected)),
-    await createEventSections(overview, cluster, ({ group }) => group === index),
+    await createEventSections(overview, cluster, (event) =>
+      isInGroup(event, selected, overview.groups),
+    ),
   ];
 }
 

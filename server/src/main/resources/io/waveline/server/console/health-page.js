@@ -9,7 +9,13 @@ import {
   createText,
   getPageUrl,
 } from "./elements.js";
-import { formatCount, formatDuration, formatMebibytes, formatPercent } from "./format.js";
+import {
+  formatCount,
+  formatDuration,
+  formatMebibytes,
+  formatPercent,
+  formatPlural,
+} from "./format.js";
 import { createPagedTable, createTable } from "./tables.js";
 import { addSelectedTime, getSelectedMs } from "./time.js";
 
@@ -48,7 +54,7 @@ export async function renderHealth(_parameters, cluster) {
     createSection(
       `Analyzers of cluster ${cluster.cluster_id}${isPast ? ", at present" : ""}`,
       createNote(
-        `A majority is ${cluster.majority_size}. Connected senders: ${cluster.senders.length}. This is node ${cluster.node_id}: ${node.pipeline.owned_shard_count} shards, ${formatMebibytes(node.pipeline.buffered_bytes)} buffered, ${formatMebibytes(node.pipeline.stored_segment_bytes)} of segments, ${formatMebibytes(node.blob_bytes)} of history${node.blobs_complete ? "" : " (still copying)"}.`,
+        `A majority is ${cluster.majority_size}. Senders that windows wait for: ${cluster.senders.length}. This is node ${cluster.node_id}: ${formatPlural(node.pipeline.sender_connection_count, "connection", "connections")} from senders, ${node.pipeline.owned_shard_count} shards, ${formatMebibytes(node.pipeline.buffered_bytes)} buffered, ${formatMebibytes(node.pipeline.stored_segment_bytes)} of segments, ${formatMebibytes(node.blob_bytes)} of history${node.blobs_complete ? "" : " (still copying)"}.`,
       ),
       createPagedTable(
         "analyzers",
@@ -88,7 +94,7 @@ const createMonitoring = ({ monitored_link_count, link_count, gaps }) =>
     createElement(
       "p",
       {},
-      `A fault can be named on ${formatCount(monitored_link_count)} of ${formatCount(link_count)} links.`,
+      `A fault can be named on ${formatCount(monitored_link_count)} of ${formatCount(link_count)} links by an alarm.${monitored_link_count < link_count ? " On the others, it gets at most an advisory." : ""}`,
     ),
     createTable(
       ["Gap", "Links", "Remedy", "Examples"],
@@ -103,7 +109,7 @@ const createMonitoring = ({ monitored_link_count, link_count, gaps }) =>
   );
 
 /** @type {(verdict: Verdict) => Content} */
-function createExporterHealth({ exporters, details: { diagnostics } }) {
+function createExporterHealth({ window: line, exporters, details: { diagnostics } }) {
   /** @type {(label: string, count: number) => [string, string, Tone]} */
   const describeProblem = (label, count) => [label, formatCount(count), count > 0 ? "warning" : ""];
   /** @type {(exporter: Exporter) => Content} */
@@ -175,7 +181,7 @@ function createExporterHealth({ exporters, details: { diagnostics } }) {
         "",
       ),
       createNote(
-        `Links with too few records: ${formatCount(diagnostics.uncovered_link_count)}. Exporters with a long active timeout: ${formatCount(diagnostics.long_timeout_count)}. “waveline doctor” lists them.`,
+        `Links with too few records: ${line.status === "complete" && line.record_count > 0 ? formatCount(diagnostics.uncovered_link_count) : "unknown in this window"}. Exporters with a long active timeout: ${formatCount(diagnostics.long_timeout_count)}. “waveline doctor” lists them.`,
       ),
     ),
   ];

@@ -24,14 +24,17 @@ import { formatCount, formatEvidence, formatTime } from "./format.js";
 import { createWriteForm } from "./forms.js";
 import { createBadge, formatPort } from "./links.js";
 import { createPagedTable } from "./tables.js";
-import { addSelectedTime, getSelectedMs } from "./time.js";
+import { addSelectedTime, getSelectedMs, isUpToSelectedTime } from "./time.js";
 
 /** @type {PageRenderer} */
-export async function renderLink(parameters) {
+export async function renderLink(parameters, cluster) {
   const id = parameters.get("id") ?? "";
   const path = `links/${encodeURIComponent(id)}`;
 
-  const [status, drainSection] = await Promise.all([loadStatus(path), loadLinkDrainSection(id)]);
+  const [status, drainSection] = await Promise.all([
+    loadStatus(path),
+    loadLinkDrainSection(id, cluster),
+  ]);
   /** @type {AlarmEvent[]} */
   const events = await getJsonLines(`${path}/alarms`).catch((failure) => {
     // A link of a past topology may have been removed without ever having an alarm.
@@ -64,7 +67,10 @@ export async function renderLink(parameters) {
       createPagedTable(
         "alarms",
         ["Time", "Sequence", "Event", "Evidence"],
-        events.toReversed().map(createAlarmRow),
+        events
+          .filter((event) => isUpToSelectedTime(event.window.start_ms))
+          .reverse()
+          .map(createAlarmRow),
         "None.",
       ),
       last?.type === "raised" && getSelectedMs() === undefined
@@ -172,7 +178,9 @@ function describeMissingEvidence(status) {
   }
   if (status.evidence_expired)
     return "A window's evidence is kept for an hour. That of an alarm is kept for good.";
-  return status.open_alarm || status.open_advisories.length > 0
+  return status.open_alarm ||
+    status.open_advisories.length > 0 ||
+    ["congested", "suspect"].includes(status.link.health.state)
     ? "This window keeps details only for the links with the most evidence."
     : "The detector has no notable evidence about this link.";
 }

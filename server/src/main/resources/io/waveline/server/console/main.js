@@ -19,7 +19,7 @@ import { renderOverview } from "./overview-page.js";
 import { renderPaths } from "./paths-page.js";
 import { resetPaging } from "./tables.js";
 import { parseLocation } from "./time.js";
-import { openPageAtTypedTime, resetTimeControl, showSelectedTime } from "./time-control.js";
+import { openPageAtTypedTime, resetTimeControl, updateTimeControl } from "./time-control.js";
 
 const REFRESH_PERIOD_MS = 5000;
 
@@ -68,7 +68,7 @@ async function renderPage() {
     );
     if (renderId === latestRenderId) {
       showMonitoring(cluster);
-      showSelectedTime(cluster);
+      updateTimeControl(cluster);
     }
     content = await (PAGES.get(path) ?? renderOverview)(parameters, cluster);
   } catch (failure) {
@@ -100,6 +100,7 @@ searchForm.addEventListener("submit", (event) => {
   if (query !== "") openPageAtTypedTime("search", { query });
 });
 addEventListener("hashchange", () => {
+  page.classList.add("stale");
   resetPaging();
   resetTimeControl();
   renderPage();

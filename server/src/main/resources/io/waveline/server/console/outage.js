@@ -1,7 +1,8 @@
 import { ApiError, NO_RESPONSE } from "./api.js";
 import { patchChildren } from "./dom-patch.js";
 import { createElement, joinContent } from "./elements.js";
-import { formatPercent } from "./format.js";
+import { formatPercent, formatTime } from "./format.js";
+import { getSelectedMs } from "./time.js";
 
 /** An unready analyzer answers 503, and a proxy in front of a stopped one 502 or 504. */
 const OUTAGE_STATUSES = [NO_RESPONSE, 502, 503, 504];
@@ -40,12 +41,17 @@ function listOtherAnalyzers() {
   return anchors.length === 0 ? [] : [" Open this page on ", joinContent(anchors, ", "), "."];
 }
 
-/** @type {(title: string, tone: Tone, content: Content) => void} */
+/**
+ * The status is always that of the present, which it says if another time is selected.
+ * @type {(title: string, tone: Tone, content: Content) => void}
+ */
 function showBanner(title, tone, content) {
-  document.title = `${title}Waveline`;
+  const timeMs = getSelectedMs();
+  const prefix = timeMs === undefined || title === "" ? "" : "Now: ";
+  document.title = `${prefix}${title}Waveline${timeMs === undefined ? "" : ` at ${formatTime(timeMs)}`}`;
   banner.hidden = tone === "";
   banner.classList.toggle("degraded", tone === "warning");
-  patchChildren(banner, [...createElement("p", {}, content).childNodes]);
+  patchChildren(banner, [...createElement("p", {}, prefix, content).childNodes]);
 }
 
 /** @type {() => void} */
@@ -62,11 +68,19 @@ export function showMonitoring({ monitoring, open_alarm_count, last_window }) {
   const alarmCount = open_alarm_count > 0 ? `(${open_alarm_count}) ` : "";
   const cause = [
     `${monitoring.gaps[0]?.summary}. `,
-    createElement("a", { href: "#/health" }, "Details"),
+    createElement(
+      "a",
+      { href: "#/health" },
+      getSelectedMs() === undefined ? "Details" : "Details of the present",
+    ),
     ".",
   ];
   if (monitoring.status === "ok") {
-    showBanner(alarmCount, "", []);
+    showBanner(
+      alarmCount && getSelectedMs() !== undefined ? `${alarmCount}– ` : alarmCount,
+      "",
+      [],
+    );
   } else if (monitoring.status === "degraded") {
     showBanner(`${alarmCount}Monitoring degraded – `, "warning", [
       `Only ${formatPercent(monitoring.monitored_share)} of the links are monitored: `,

@@ -28,11 +28,10 @@ import {
   formatTime,
 } from "./format.js";
 import { createGroupSection } from "./groups.js";
-import { createMaintenanceSection } from "./maintenance.js";
+import { loadMaintenanceSection } from "./maintenance.js";
 import { createPager, createTable, getFirstRowIndex, PAGE_SIZE } from "./tables.js";
-import { addSelectedTime, getSelectedMs } from "./time.js";
+import { addSelectedTime, getSelectedMs, WINDOW_MS } from "./time.js";
 
-const WINDOW_MS = 5000;
 const TIMELINE_WINDOW_COUNT = 240;
 const FINDING_WINDOW_COUNT = 60;
 const MAX_LAG_MS = 30_000;
@@ -44,6 +43,7 @@ const EMPTY_OVERVIEW = {
   alarms: [],
   advisories: [],
   maintenance: [],
+  alarm_windows_ms: [],
   alarm_event_count: 0,
   advisory_event_count: 0,
 };
@@ -58,7 +58,7 @@ export async function renderOverview(_parameters, cluster) {
       `windows?limit=${TIMELINE_WINDOW_COUNT}&from_ms=${lastMs - TIMELINE_WINDOW_COUNT * WINDOW_MS + 1}`,
     ),
     cluster.has_topology ? getJson(addSelectedTime("overview")) : EMPTY_OVERVIEW,
-    cluster.has_topology ? loadOpenDrainSection() : [],
+    cluster.has_topology ? loadOpenDrainSection(cluster) : [],
   ]);
   /** @type {[AlarmEvent[], AlarmEvent[], AdvisoryEvent[]]} */
   const [openAlarms, events, advisoryEvents] = await Promise.all([
@@ -107,10 +107,14 @@ export async function renderOverview(_parameters, cluster) {
           ),
         ),
     createSection(`Open advisories${timeSuffix}`, createOpenAdvisoryTable(openAdvisories)),
-    createMaintenanceSection(overview.maintenance),
-    createSection("Windows", createTimeline(windows, [...events, ...openAlarms])),
+    await loadMaintenanceSection(overview.maintenance),
+    createSection("Windows", createTimeline(windows, new Set(overview.alarm_windows_ms))),
     createHalfSection(`Suspects ${period}`, suspectTable),
-    createHalfSection(`Congestion ${period}`, congestionTable),
+    createHalfSection(
+      `Congestion ${period}`,
+      congestionTable,
+      createNote("The order of a link's ends is not the direction of its load."),
+    ),
     createFeedSection("Alarm history", "alarms", events, overview.alarm_event_count),
     createFeedSection(
       "Advisory history",
@@ -183,11 +187,8 @@ function createSummary(cluster, openCount, advisoryCount) {
   ]);
 }
 
-/** @type {(windows: WindowLine[], events: AlarmEvent[]) => HTMLElement} */
-function createTimeline(windows, events) {
-  const raisedMs = new Set(
-    events.filter((event) => event.type === "raised").map((event) => event.window.start_ms),
-  );
+/** @type {(windows: WindowLine[], raisedMs: Set<number>) => HTMLElement} */
+function createTimeline(windows, raisedMs) {
   return createChart(
     windows.map((line) => ({
       timeMs: line.start_ms,

@@ -38,7 +38,7 @@ export function createPathDiagram(links) {
       rows.flat().map(drawNode),
     ),
     createNote(
-      "Red: alarm. Amber: advisory, suspect or congested. Dashed: not monitored. Green: healthy.",
+      "Red: alarm. Amber: advisory, suspect or congested. Dashed: in maintenance, drained or not monitored. Green: healthy.",
     ),
   );
 }

@@ -77,7 +77,12 @@ const createDetails = ({ paths, nearby_events }) => [
         .toSorted((first, second) => second.window.start_ms - first.window.start_ms)
         .map((event) => {
           const [time = "", ...cells] = createFeedRow(event);
-          return [createElement("a", { href: getTimeUrl(event.window.start_ms) }, time), ...cells];
+          // The time of an operator's action is not that of its window.
+          const href = getTimeUrl(event.window.end_ms);
+          return [
+            event.reason === "operator" ? time : createElement("a", { href }, time),
+            ...cells,
+          ];
         }),
       "None.",
     ),

@@ -15,6 +15,10 @@ const TIME =
 
 /** The end of the latest window, which differs from the clock during an outage or a replay. */
 let latestMs = Date.now();
+let isReplay = false;
+
+/** @type {() => number} */
+const getPresentMs = () => (isReplay ? latestMs : Date.now());
 
 /**
  * Returns NaN for an invalid text. A time without a date is its latest occurrence.
@@ -22,11 +26,14 @@ let latestMs = Date.now();
  */
 function parseTime(text) {
   const [, count, unit = ""] = AGE.exec(text) ?? [];
-  if (count) return Date.now() - Number(count) * (UNIT_MS[unit.charAt(0)] ?? 0);
+  if (count) return getPresentMs() - Number(count) * (UNIT_MS[unit.charAt(0)] ?? 0);
   if (/^\d{13}$/.test(text)) return Number(text);
   const [, date, clock, offset = "Z"] = TIME.exec(text) ?? [];
+  // Date.parse moves the days beyond a month's end into the next month.
+  if (date !== undefined && new Date(date).getUTCDate() !== Number(date.slice(8)))
+    return Number.NaN;
   const timeMs = Date.parse(`${date ?? formatTime(latestMs).slice(0, 10)}T${clock}${offset}`);
-  return date === undefined && timeMs > Date.now() ? timeMs - 86_400_000 : timeMs;
+  return date === undefined && timeMs > getPresentMs() ? timeMs - 86_400_000 : timeMs;
 }
 
 /** @type {() => string} */
@@ -79,24 +86,29 @@ function selectTime(timeMs) {
 export function resetTimeControl() {
   input.value = formatSelectedTime();
   input.setCustomValidity("");
-  for (const anchor of document.querySelectorAll("nav a")) {
+  for (const anchor of document.querySelectorAll("header a")) {
     const [page = ""] = (anchor.getAttribute("href") ?? "").slice(2).split("?");
     anchor.setAttribute("href", getPageUrl(page, {}));
   }
+  showSelectedTime();
 }
 
-/**
- * Adds to the title that the monitoring status has set.
- * @type {(cluster: ClusterStatus) => void}
- */
-export function showSelectedTime(cluster) {
+/** @type {(cluster: ClusterStatus) => void} */
+export function updateTimeControl(cluster) {
   latestMs = cluster.last_window?.end_ms ?? Date.now();
+  isReplay = cluster.replay;
+  showSelectedTime();
+}
+
+/** @type {() => void} */
+function showSelectedTime() {
   const timeMs = getSelectedMs();
   banner.hidden = timeMs === undefined;
   if (timeMs === undefined) return;
-  document.title += ` at ${formatTime(timeMs)}`;
   patchChildren(banner, [
-    new Text(`Showing ${formatTime(timeMs)}, ${formatAge(Date.now() - timeMs)}. `),
+    new Text(
+      `Showing ${formatTime(timeMs)}, ${formatAge(getPresentMs() - timeMs)}${isReplay ? " in the replay" : ""}. `,
+    ),
     createElement("a", { href: getTimeUrl() }, "Show the present"),
   ]);
 }

@@ -1,5 +1,7 @@
 // The selected time is a parameter of the page's URL, so every link to a page keeps it.
 
+export const WINDOW_MS = 5000;
+
 /** @type {() => [path: string, parameters: URLSearchParams]} */
 export function parseLocation() {
   const [path = "", query = ""] = location.hash.slice(1).split("?");
@@ -20,6 +22,9 @@ export function getSelectedMs() {
   const text = getTimeParameter() ?? "";
   return /^\d{1,14}$/.test(text) ? Number(text) : undefined;
 }
+
+/** @type {(timeMs: number) => boolean} */
+export const isUpToSelectedTime = (timeMs) => timeMs <= (getSelectedMs() ?? Infinity);
 
 /** @type {(apiPath: string) => string} */
 export function addSelectedTime(apiPath) {

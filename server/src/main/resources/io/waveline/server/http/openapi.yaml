@@ -667,6 +667,7 @@ components:
               term: {type: integer}
               majority_size: {type: integer}
               monitoring: {$ref: "#/components/schemas/Monitoring"}
+              replay: {type: boolean, description: "Whether window times are those of a dataset, and do not follow the clock."}
               region_watermarks_ms: {type: object, additionalProperties: {type: integer}}
               expired_route_feeds:
                 type: array
@@ -978,9 +979,10 @@ components:
         groups:
           type: array
           items: {type: object, properties: {scope: {enum: [device, region_pair, pod, region, none]}, name: {type: string}}}
-        alarms: {type: array, description: "Described and ranked. Each has a field group, which is an index into groups.", items: {$ref: "#/components/schemas/AlarmEvent"}}
+        alarms: {type: array, description: "Described and ranked. Each has a field group, which is an index into groups, and a field parts, which has the scope and name of every part that contains it.", items: {$ref: "#/components/schemas/AlarmEvent"}}
         advisories: {type: array, description: Like alarms., items: {$ref: "#/components/schemas/AdvisoryEvent"}}
         maintenance: {type: array, items: {$ref: "#/components/schemas/Maintenance"}}
+        alarm_windows_ms: {type: array, items: {type: integer}, description: The starts of the windows that raised an alarm in the 20 minutes up to that time.}
         alarm_event_count: {type: integer, description: The length of the feed at that time.}
         advisory_event_count: {type: integer}
     Path:

@@ -48,6 +48,11 @@ class FabricSearchTest {
           db:5432                              | db.a.example.net db.b.example.net | L3 L4
           db.b.example.net:5432                | db.b.example.net                  | L4
           10.9.0.1:161                         | tor                               | L1 L2 L3 L4 L5
+          https://web.example.net?x=1          | web                               | L1
+          https://web:8443#a@b                 | web                               | L1
+          db.a 1                               | ''                                | L3
+          db tor                               | ''                                | L3 L4
+          web 1                                | ''                                | L1
           tor:2                                | ''                                | L2
           db.c.example.net                     | ''                                | ''
           10.0.0.9:443                         | ''                                | ''

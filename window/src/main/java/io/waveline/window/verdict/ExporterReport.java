@@ -26,6 +26,21 @@ public record ExporterReport(
     List<String> neverSeen,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<InputProblem> inputProblems) {
 
+  /** Returns the report of a window that is {@code durationMs} later, if nothing has arrived. */
+  public ExporterReport extendSilence(long durationMs) {
+    return new ExporterReport(
+        reportingCount,
+        missingRecordCount,
+        lossyCount,
+        silentCount,
+        lossy.stream().map(exporter -> exporter.extendSilence(durationMs)).toList(),
+        unknownCount,
+        unknown.stream().map(exporter -> exporter.extendSilence(durationMs)).toList(),
+        neverSeenCount,
+        neverSeen,
+        inputProblems);
+  }
+
   /**
    * One exporter.
    *
@@ -36,5 +51,11 @@ public record ExporterReport(
       @Nullable String device,
       long recordCount,
       long missingRecordCount,
-      long silentMs) {}
+      long silentMs) {
+    Exporter extendSilence(long durationMs) {
+      return silentMs == 0
+          ? this
+          : new Exporter(address, device, recordCount, missingRecordCount, silentMs + durationMs);
+    }
+  }
 }

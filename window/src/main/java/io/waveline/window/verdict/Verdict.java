@@ -20,8 +20,15 @@ public record Verdict(
     ExporterReport exporters) {
   private static final int FORMAT_VERSION = 1;
 
+  /** {@code line} is that of this window, or of a later one if all windows since are idle. */
   public Verdict withWindow(WindowLine line) {
-    return new Verdict(line, alarmChanges, advisoryChanges, details, exporters);
+    long idleMs = line.startMs() - window.startMs();
+    return new Verdict(
+        line,
+        alarmChanges,
+        advisoryChanges,
+        details,
+        idleMs > 0 ? exporters.extendSilence(idleMs) : exporters);
   }
 
   public byte[] encode() {

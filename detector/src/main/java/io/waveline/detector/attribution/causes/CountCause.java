@@ -49,7 +49,7 @@ public enum CountCause implements Cause {
                   new Comparison(
                       queue.flowCount() * (MIN_MISTRACED_SHARE - queue.share()),
                       Category.UNSPECIFIC,
-                      "%s of the slow flows could have crossed the congested link %s"
+                      "%s of the slow flows could have met a queue on link %s"
                           .formatted(
                               NumberFormatter.formatPercent(queue.share()), queue.linkId())));
     }
