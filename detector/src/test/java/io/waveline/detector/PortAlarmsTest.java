@@ -4,9 +4,11 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
+import io.waveline.window.verdict.LinkExplanation;
 import io.waveline.window.verdict.Symptom;
 import io.waveline.window.verdict.Verdict;
 import java.io.IOException;
@@ -72,6 +74,21 @@ class PortAlarmsTest {
     fabric.idleHostCount = 1;
     pollPort(1, 0);
     assertThat(pollPort(1, 0.01)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-23", message = "direction beside the errors")
+  void statesADirectionThatIncludesThatOfTheErrors() {
+    pollPort(3, 0);
+    impairment =
+        TestFabric.slowFlows(flow -> flow.sendsDataOver(UPLINK) && !flow.crossesDownward(UPLINK));
+    pollPort(4, 0.001);
+
+    LinkExplanation explanation = fabric.verdicts.getLast().details().links().getFirst();
+    assertThat(explanation.reason()).contains("from spine1 to rack0");
+    assertThat(explanation.direction())
+        .as("direction beside the errors")
+        .isIn("both", "spine1 -> rack0");
   }
 
   @Test

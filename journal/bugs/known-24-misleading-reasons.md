@@ -1,0 +1,11 @@
+# known-24: four reasons named the wrong cause
+
+**Found by** models checking three sites and a backlog.
+
+**A drain that is refused for unknown routes** now names them. `ReportedStateTest.namesUnknownRoutesAsTheReasonAgainstADrain` checks it.
+
+**The warning about dropped bytes of a spool** now names a power loss among its causes.
+
+**A paused relay blames its exporters' clocks, which is still open.** It stamps a datagram when it reads it, so one that has waited over 30 s in the socket looks like one from a slow clock. A fix must tell admission of the pause. `AdmissionTest.blamesNoClockForADatagramThatWaitedDuringAPause` is expected to fail.
+
+**A backlog's skip can read `overload`, which is still open.** The reason follows from the logged service time, which includes the slow first windows of a restarted process. That time also decides how many windows are skipped, so a fix needs a separate field in the log. `SkipReasonTest.takesNoSlowStartForOverload` is expected to fail.
