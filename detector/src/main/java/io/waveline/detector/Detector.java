@@ -429,7 +429,8 @@ public final class Detector {
     Details details = reports.createDetails(diagnostics).withFindings(allFindings, slowHostLinks);
 
     outsideLoad.addWindow(window.statistics, context.topology(), isComplete);
-    DrainLoads loads = new DrainLoads(observation, window.statistics, outsideLoad, recentLoads);
+    DrainLoads loads =
+        new DrainLoads(observation, window.statistics, outsideLoad, recentLoads, isComplete);
     CableUse cables =
         new CableUse(observation, window.statistics, WorkingPorts.findUpLinks(switches.ports()));
     AlarmAnnotator annotator = new AlarmAnnotator(observation, loads, cables, lifecycle);

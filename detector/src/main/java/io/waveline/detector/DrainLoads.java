@@ -52,7 +52,8 @@ final class DrainLoads {
       Observation observation,
       CounterMap statistics,
       OutsideLoad outside,
-      RecentLoads recentLoads) {
+      RecentLoads recentLoads,
+      boolean isComplete) {
     this.recentLoads = recentLoads;
     transitSearch = new TransitSearch(observation.context().routing());
     this.observation = observation;
@@ -70,7 +71,7 @@ final class DrainLoads {
     isFabricExported = unseenHostCount <= MAX_UNSEEN_HOST_SHARE * topology.getHostCount();
     FabricLayout.of(topology).listSwitchesByTier().forEachOrdered(this::propagateUpward);
 
-    recentLoads.startWindow(topology, link -> getTracedBytes(link) / BYTES_PER_GBPS);
+    recentLoads.startWindow(topology, isComplete, link -> getTracedBytes(link) / BYTES_PER_GBPS);
     double[][] latestBytes = new double[2][];
     double[][] usualBytes = new double[2][];
     for (int direction = 0; direction < 2; direction++) {
@@ -85,7 +86,7 @@ final class DrainLoads {
         }
         double untracedBytes =
             (double) statistics.get(Statistic.AMBIGUOUS_LOAD_BYTES.getKey(2 * device + direction));
-        recentLoads.setLatestGbps(
+        recentLoads.raiseLatestGbps(
             device,
             direction,
             (bytes.traced + untracedBytes + outsideBytes[device]) / BYTES_PER_GBPS);
@@ -135,7 +136,7 @@ final class DrainLoads {
         link++) {
       if (getTracedBytes(link) > MIN_BURST_UTILIZATION * getCapacityBytes(link)
           && topology.isMultihomedLink(link >> 1)) {
-        recentLoads.setLatestGbps(
+        recentLoads.raiseLatestGbps(
             topology.getSourceDevice(link & ~1),
             link & 1,
             sumHostBytes(link, this::getTracedBytes) / BYTES_PER_GBPS);

@@ -33,6 +33,9 @@ final class RecentLoads {
 
   private int windowCount;
 
+  /** A history that began without this section must see a whole export period first. */
+  private int minWindowCount = MIN_WINDOW_COUNT;
+
   private RecentLoads(Topology topology) {
     linkMeans = new short[topology.getDirectedLinkCount() - getFirstLink(topology)];
   }
@@ -43,7 +46,9 @@ final class RecentLoads {
 
   static RecentLoads readFrom(Checkpoint checkpoint, WindowContext context) {
     RecentLoads loads = new RecentLoads(context.previousTopology());
-    checkpoint.readSection(SECTION, loads::readRates);
+    if (checkpoint.readSection(SECTION, loads::readRates).isEmpty() && checkpoint.hasSections()) {
+      loads.minWindowCount = MAX_WINDOW_COUNT;
+    }
     if (context.hasNewTopology()) {
       loads.changeTopology(new TopologyChange(context.previousTopology(), context.topology()));
     }
@@ -64,6 +69,7 @@ final class RecentLoads {
 
   private RecentLoads readRates(BinaryReader reader) {
     windowCount = reader.readVarInt();
+    minWindowCount = reader.readVarInt();
     Codecs.readShorts(reader, linkMeans);
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       Codecs.readShorts(reader, getRates(reader.readVarInt()));
@@ -75,7 +81,8 @@ final class RecentLoads {
     checkpoint.writeSection(
         SECTION,
         writer -> {
-          Codecs.writeShorts(writer.writeVarLong(windowCount), linkMeans);
+          Codecs.writeShorts(
+              writer.writeVarLong(windowCount).writeVarLong(minWindowCount), linkMeans);
           writer.writeList(
               ratesByDevice.entrySet(),
               (entry, _) ->
@@ -83,26 +90,35 @@ final class RecentLoads {
         });
   }
 
-  /** Adds a window, in which every device has no traffic until {@link #setLatestGbps}. */
-  void startWindow(Topology topology, IntToDoubleFunction getLinkGbps) {
+  /**
+   * Adds a window, in which every device has no traffic until {@link #raiseLatestGbps}. An
+   * incomplete one may lack a burst, so there each device has its highest recent rate.
+   */
+  void startWindow(Topology topology, boolean isComplete, IntToDoubleFunction getLinkGbps) {
     windowCount = Math.min(MAX_WINDOW_COUNT, windowCount + 1);
     for (int index = 0; index < linkMeans.length; index++) {
       double mean = Float.float16ToFloat(linkMeans[index]);
       double gbps = getLinkGbps.applyAsDouble(getFirstLink(topology) + index);
+      double changeGbps = isComplete ? gbps - mean : Math.max(0, gbps - mean);
       linkMeans[index] =
-          encodeRate(mean + (gbps - mean) / Math.min(windowCount, MIN_SPAN_WINDOW_COUNT));
+          encodeRate(mean + changeGbps / Math.min(windowCount, MIN_SPAN_WINDOW_COUNT));
     }
     short[] idleRates = new short[2 * MAX_WINDOW_COUNT];
     for (short[] rates : ratesByDevice.values()) {
       System.arraycopy(rates, 0, rates, 2, rates.length - 2);
       Arrays.fill(rates, 0, 2, (short) 0);
+      // Non-negative float16 values have the order of their bits.
+      for (int index = 2; !isComplete && index < rates.length; index++) {
+        rates[index % 2] = (short) Math.max(rates[index % 2], rates[index]);
+      }
     }
     ratesByDevice.values().removeIf(rates -> Arrays.equals(rates, idleRates));
   }
 
   /** {@code direction} is 0 for what {@code device} sends, and 1 for what it receives. */
-  void setLatestGbps(int device, int direction, double gbps) {
-    getRates(device)[direction] = encodeRate(gbps);
+  void raiseLatestGbps(int device, int direction, double gbps) {
+    short[] rates = getRates(device);
+    rates[direction] = (short) Math.max(rates[direction], encodeRate(gbps));
   }
 
   private static short encodeRate(double gbps) {
@@ -116,7 +132,7 @@ final class RecentLoads {
   }
 
   boolean isKnown() {
-    return windowCount >= MIN_WINDOW_COUNT;
+    return windowCount >= minWindowCount;
   }
 
   /**

@@ -1,11 +1,14 @@
 package io.waveline.detector;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.LinkExplanation;
 import io.waveline.window.verdict.Verdict;
+import io.waveline.window.verdict.WindowLine;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +79,47 @@ class DrainLoadsTest {
     raiseAlarm();
 
     for (int window = 0; window < 6; window++) {
+      fabric.runWindows(1, TestFabric.slowLink(UPLINK));
+      assertThat(getLatestAdvice().safeToDrain()).as(getLatestAdvice().drainReason()).isFalse();
+    }
+  }
+
+  @Test
+  void countsTheLoadOfABurstThatAnIncompleteWindowLacks() {
+    addTraffic(
+        2, "10.0.2.1", "10.0.4.1", window -> window % 12 == 11 && window < 35 ? 12 * 108 : 0);
+    raiseAlarm();
+    fabric.runWindows(15, TestFabric.slowLink(UPLINK)).silentRack = 2;
+    fabric.runWindows(1, TestFabric.slowLink(UPLINK)).silentRack = -1;
+    assertThat(fabric.verdicts.getLast().window().status()).isEqualTo(WindowLine.Status.INCOMPLETE);
+
+    assertUnsafeUntilTheNextBurst();
+  }
+
+  @Test
+  void awaitsAWholeExportPeriodAfterAnUpgrade() {
+    addTraffic(2, "10.0.2.1", "10.0.4.1", window -> window % 12 == 11 ? 12 * 108 : 0);
+    raiseAlarm();
+    fabric.runWindows(4, TestFabric.slowLink(UPLINK));
+    // An earlier release wrote no such section.
+    fabric.checkpoint =
+        new String(fabric.checkpoint, ISO_8859_1)
+            .replace("recent_loads", "former_loads")
+            .getBytes(ISO_8859_1);
+
+    assertUnsafeUntilTheNextBurst();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "feeds-2", message = "advice before the first burst")
+  void awaitsAWholeExportPeriodInANewCluster() {
+    addTraffic(2, "10.0.2.1", "10.0.4.1", window -> window % 22 == 21 ? 22 * 108 : 0);
+
+    assertThat(raiseAlarm().safeToDrain()).as("advice before the first burst").isFalse();
+  }
+
+  private void assertUnsafeUntilTheNextBurst() {
+    for (int window = 0; window < 11; window++) {
       fabric.runWindows(1, TestFabric.slowLink(UPLINK));
       assertThat(getLatestAdvice().safeToDrain()).as(getLatestAdvice().drainReason()).isFalse();
     }

@@ -98,6 +98,10 @@ public final class Checkpoint {
     return copy;
   }
 
+  public boolean hasSections() {
+    return !contents.isEmpty();
+  }
+
   public long getEndMs() {
     return endMs;
   }

@@ -1,0 +1,15 @@
+# feeds-2: a drain overloaded a rack that exports in bursts, after an upgrade or one lost export
+
+**Found by** an independent model testing the recent fixes.
+
+**How it showed.** A rack at 70% exported its long flows every 60 s. A drain that took two uplinks to 106% was granted five windows after an upgrade, and 20 s after a relay's restart had lost one export.
+
+**Cause.** The fix of routes-21 trusted its means after five windows, and an incomplete window entered them as nearly idle.
+
+**Fix.** An incomplete window counts with each device's highest recent rate, and lowers no link's mean. A checkpoint that has other sections but no recent loads makes the load unknown for two minutes.
+
+**Cost.** No drain is granted for two minutes after the upgrade. After incomplete windows, the load of a rack that exports in bursts is overstated for up to two minutes.
+
+**Still open.** A new cluster trusts its load after five windows, before the first burst may have arrived. Waiting two minutes there was not tried: many tests and examples request a drain earlier.
+
+**Tests.** `DrainLoadsTest.countsTheLoadOfABurstThatAnIncompleteWindowLacks` and `awaitsAWholeExportPeriodAfterAnUpgrade`. `awaitsAWholeExportPeriodInANewCluster` is expected to fail.
