@@ -39,6 +39,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Stages of the detector without a package cycle](decisions/detector-stages.md)
 - [Empty, old and corrupt disks](decisions/disk-fencing.md)
 - [Granting and verifying drains](decisions/drain-grants.md)
+- [A drain is safe only with proof](decisions/drain-proof.md)
 - [Accuracy figures of earlier versions](decisions/earlier-accuracy-figures.md)
 - [In a tie between analyzers' clocks, the earlier one counts](decisions/earlier-clock-in-a-tie.md)
 - [Records per CPU-second, third round](decisions/efficiency.md)
@@ -138,6 +139,11 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 
 ## Bugs
 
+- [accuracy-1: cables were compared on records that were measured differently](bugs/accuracy-1-unlike-exporters.md)
+- [accuracy-10: a fault on a link under half full was dismissed as congestion](bugs/accuracy-10-half-full-link.md)
+- [accuracy-4, accuracy-5: under packet sampling, a full link raised a `blackhole` alarm](bugs/accuracy-4-full-link-as-blackhole.md)
+- [accuracy-7, accuracy-8: with port counters, microbursts raised alarms](bugs/accuracy-7-unmeasured-discards.md)
+- [accuracy-9: with port counters, a slow NIC raised a `latency` alarm](bugs/accuracy-9-slow-stack-with-counters.md)
 - [An added member ended the wait for an absent holder](bugs/added-member-ends-wait-for-fragments.md)
 - [The advisory of a slow host ended and returned](bugs/advisory-ends-while-host-is-slow.md)
 - [A slow host's advisory hid later loss of its link](bugs/advisory-hides-later-loss.md)
@@ -147,6 +153,10 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Detector A7: slow services explained a link on which no port stayed fast](bugs/all-services-slow.md)
 - [`analyze` left results of two runs together](bugs/analyze-partial-output.md)
 - [Failures of the simulation before the release](bugs/archived-end-of-maintenance.md)
+- [audit-1: An upgrade gave a logged restore another meaning](bugs/audit-1-upgrade-reinterprets-restore.md)
+- [audit-2: the second of two sFlow agents behind one address was refused for good, at coverage 1.0](bugs/audit-2-second-agent-refused.md)
+- [audit-3: an upgraded relay decoded nothing for a switch whose records always have a defect](bugs/audit-3-upgraded-relay-distrusts-templates.md)
+- [audit-4: an understated packet sampling interval was not doubted on a rack that is busy from the start](bugs/audit-4-busy-rack-interval.md)
 - [A backup failed when a page of the history was sealed](bugs/backup-at-a-page-seal.md)
 - [A backup lacked a confirmed change](bugs/backup-lacked-a-confirmed-change.md)
 - [A timer replaced the only backup with an empty history](bugs/backup-of-another-history.md)
@@ -167,18 +177,61 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [After a backward clock step in an outage, a relay forwarded its old watermark](bugs/clock-step-during-an-outage.md)
 - [A short clock step postponed all route changes](bugs/clock-step-postpones-routes.md)
 - [A receiver that caught up paged for closed alarms](bugs/closed-alarms-paged.md)
+- [cluster-1: a single analyzer's stalled disk expired healthy route feeds](bugs/cluster-1-stalled-disk-expires-feeds.md)
+- [cluster-2: one failed read made a relay discard an intact spool file](bugs/cluster-2-spool-read-error.md)
+- [cluster-3: an embedded relay filled its analyzer's disk, and the cluster deadlocked](bugs/cluster-3-embedded-spool-fills-disk.md)
+- [cluster-4: a relay stopped with a stalled disk that held `/tmp` or its log](bugs/cluster-4-stalled-log-and-tmp.md)
 - [Erasure-coded segments were not repaired below six members](bugs/coded-segments-below-six-members.md)
 - [Two IPFIX sessions of one socket shared a stream after a relay's restart](bugs/collector-ports-after-restart.md)
 - [Large route batches at several analyzers passed the route limit together](bugs/concurrent-route-batches.md)
 - [Congestion ended the correction of an understated sampling interval](bugs/congestion-ends-interval-correction.md)
 - [Congestion ended the advisory of a host that was still slow](bugs/congestion-ends-slow-host-advisory.md)
+- [connectors-1: an inlet with a fast clock made a Kafka backlog lose other records](bugs/connectors-1-inlet-with-a-fast-clock.md)
+- [connectors-10: another site's counters raised a false alarm](bugs/connectors-10-other-sites-counters.md)
+- [connectors-11: two hosts with one name became one dual-homed host](bugs/connectors-11-same-system-name.md)
+- [connectors-12: port aliases turned one cable into two that do not exist](bugs/connectors-12-port-aliases.md)
+- [connectors-13: a host interface's alias was imported as its name](bugs/connectors-13-host-interface-alias.md)
+- [connectors-14: A switch that stamps values with their last change was never known](bugs/connectors-14-last-change-timestamps.md)
+- [connectors-15: the Kafka connector skipped the first records of a recreated topic](bugs/connectors-15-recreated-topic.md)
+- [connectors-2: a moved host kept its former cable](bugs/connectors-2-moved-host.md)
+- [connectors-3: the periodic import ended a reduced-speed alarm as recovered](bugs/connectors-3-import-lowers-speed.md)
+- [connectors-4: a host's SNMP counters alarmed its other cable](bugs/connectors-4-host-ifindexes.md)
+- [connectors-5: with two presets for one switch, port errors raised no alarm](bugs/connectors-5-two-presets.md)
+- [connectors-6: Lagging gNMI routes stayed known while the heartbeat was on time](bugs/connectors-6-lagging-gnmi-routes.md)
+- [connectors-7: A route that was withdrawn during a gateway's outage stayed in force](bugs/connectors-7-gateway-outage.md)
+- [connectors-8, operator-2, operator-7: connectors applied a scheduled topology at once](bugs/connectors-8-scheduled-topology.md)
+- [connectors-9: a partition with only refused records stopped the Kafka connector](bugs/connectors-9-partition-of-refused-records.md)
+- [console-1: Paths ignored a typed time](bugs/console-1-typed-time.md)
+- [console-10: an explanation called a healthy link congested](bugs/console-10-congested-neighbor.md)
+- [console-11: a pending drain looked like a failure](bugs/console-11-pending-drain.md)
+- [console-12: drains and ages used the wall clock in a replay](bugs/console-12-two-clocks.md)
+- [console-13: an alarm hid a maintenance, and scheduled ones were missing](bugs/console-13-hidden-maintenance.md)
+- [console-14: the former page stayed under a new time](bugs/console-14-stale-page.md)
+- [console-15: only some windows with an alarm were red](bugs/console-15-unmarked-windows.md)
+- [console-16: small false or misleading statements](bugs/console-16-small-statements.md)
+- [console-2: "Safe to drain" ignored the open grants](bugs/console-2-advice-ignores-grants.md)
+- [console-3: groups omitted events that share their part](bugs/console-3-shared-parts.md)
+- [console-4: a slow host was said to lose packets](bugs/console-4-slow-host-symptom.md)
+- [console-5: pages for a past time showed the present](bugs/console-5-present-at-a-past-time.md)
+- [console-6: drained links had a detectable loss](bugs/console-6-loss-on-unmonitored-links.md)
+- [console-7: the advice claimed healthy links without records](bugs/console-7-claimed-healthy-links.md)
+- [console-8: the time of silence stopped at 70 s](bugs/console-8-frozen-silence.md)
+- [console-9: a relay that had exited counted as connected](bugs/console-9-departed-relay.md)
 - [N13 to N16: wrong statements of the console and the API](bugs/console-wrong-answers.md)
 - [A restarted relay's former sampling interval replaced its partner's](bugs/copy-with-restored-options.md)
 - [A second relay turned congestion into false alarms](bugs/copy-without-options.md)
+- [core-1: one failed `stat` erased an intact control log](bugs/core-1-failed-stat.md)
+- [core-2: ending a maintenance and starting it again counted a window's flows twice](bugs/core-2-maintenance-restart.md)
+- [core-3: with accepted routes, the archive ended each leader with `OutOfMemoryError`](bugs/core-3-archive-exhausts-heap.md)
+- [core-4: Old route changes were never released once they filled the limit](bugs/core-4-old-route-changes.md)
+- [core-5: a failed `statfs` deleted a node's raw records](bugs/core-5-failed-statfs.md)
 - [A corrupt packet length passed as a truncated capture](bugs/corrupt-capture-length.md)
 - [A corrupt relay file kept its node from starting](bugs/corrupt-relay-files.md)
 - [A node with corrupt segment files was ready](bugs/corrupt-segments-and-ready.md)
 - [Corrupt segments were never repaired](bugs/corrupt-segments-kept.md)
+- [counters-abbreviated-ifname: renumbered ports with abbreviated names gave their counters to other links](bugs/counters-abbreviated-ifname.md)
+- [An empty token file ended the counter connector](bugs/counters-empty-token-file.md)
+- [counters-renamed-target: a renamed Prometheus target had no counters for a day](bugs/counters-renamed-target.md)
 - [The fixes of W45, W46 and W50 left lasting wrong statuses](bugs/coverage-after-idle-and-moved-streams.md)
 - [Coverage that was too high, or wrong in every second window](bugs/coverage-errs-low.md)
 - [A cut between two followers blocked a new disk and every removal](bugs/cut-link-blocks-recovery.md)
@@ -199,6 +252,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [detector E6: a second NetFlow v9 process was decoded with the first one's template](bugs/e06-second-netflow9-process.md)
 - [detector E9: a fault shorter than an overlong active timeout got no alarm](bugs/e09-fault-within-a-long-timeout.md)
 - [detector E10: an active timeout under 5 s was taken for 5 s](bugs/e10-short-timeout.md)
+- [earlier-1: 5% loss on a host link had no alarm after 15 minutes](bugs/earlier-1-spared-streams.md)
 - [The peers' traffic decided the loss in the window in which an outage ended](bugs/end-of-outage-by-own-volume.md)
 - [Concurrent repairs stored the same fragment](bugs/equal-repaired-fragments.md)
 - [A repeated route line replaced a later one with the same time](bugs/equal-route-times.md)
@@ -213,6 +267,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [faults-on-some-ports and W64: faults that slow only some ports](bugs/faults-on-some-ports.md)
 - [`routes send` went on with a cluster that had lost its routes](bugs/feed-follows-new-history.md)
 - [`routes send` did not find an analyzer that had moved](bugs/feed-ignores-new-address.md)
+- [feeds-2: a drain overloaded a rack that exports in bursts, after an upgrade or one lost export](bugs/feeds-2-missed-export-hides-load.md)
 - [A relay's first late messages went unreported](bugs/first-refusals-unreported.md)
 - [One flapping rack uplink stalled publication on the largest fabric](bugs/flapping-uplink.md)
 - [`alarms --follow` omitted the alarms of a cluster that was founded anew](bugs/follow-after-new-founding.md)
@@ -229,17 +284,35 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A future watermark of one region was never taken back](bugs/future-region-watermark.md)
 - [sFlow that a relay reported as dropped was counted later](bugs/future-sflow.md)
 - [Every second window of a gap is complete after one window of history](bugs/gap-after-one-window.md)
+- [gNMI: an entry that lost only its group was withdrawn](bugs/gnmi-deleted-group-leaf.md)
 - [detector H5: a quiet link counted as monitored for minutes without a record](bugs/h05-quiet-link.md)
 - [Detector B7: any fit ruled out the unknown cause on a core link](bugs/hardly-a-harm.md)
 - [A second fault behind opaque hashes stayed a suspect (hidden-opaque-fault)](bugs/hidden-opaque-fault.md)
+- [history-1: a rack's last uplink was granted on a window from before the request](bugs/history-1-stale-window.md)
+- [history-2: one wrong clock blocked every drain](bugs/history-2-wrong-clock.md)
+- [history-3: a request stayed pending while no window was published](bugs/history-3-pending-forever.md)
+- [history-4: a flap ended the reservation of an unused grant (also routes-7)](bugs/history-4-flap-ends-grant.md)
+- [history-5: `/alarms/open` answered for a window that was not published](bugs/history-5-unpublished-window.md)
 - [Detector A8 and W52: a host learned a fault that had no sudden onset](bugs/host-audits.md)
 - [Racks that sent for one window made every later window incomplete](bugs/idle-after-one-window.md)
 - [An idle relay made relays that were cut off together lose a backlog](bugs/idle-relay-uses-grace-period.md)
 - [`doctor` blamed the export for a faulty link's few flows](bugs/impaired-link-taken-for-stopped-export.md)
 - [All copies of an index in one site](bugs/index-in-one-site.md)
+- [ingest-1: after a restore, relays' spools were refused as late, in complete windows](bugs/ingest-1-spools-late-after-restore.md)
+- [ingest-2, tools-1: the Kafka and counter connectors never found a cluster restored at other addresses](bugs/ingest-2-connectors-miss-moved-cluster.md)
+- [ingest-3: a relay whose file system turned read-only discarded its intact spool](bugs/ingest-3-read-only-spool.md)
+- [ingest-4: after a restore, the Kafka connector dropped the records of switches that the backup lacked](bugs/ingest-4-kafka-drops-newer-switches.md)
+- [ingest-5: traces from a Linux VTEP are `exact` on the wrong uplink](bugs/ingest-5-linux-vtep.md)
+- [ingest-6: sFlow sub-agents that share one counter make every window incomplete](bugs/ingest-6-shared-sflow-counter.md)
+- [ingest-7: NetFlow v9 behind a proxy loses its templates under reordering](bugs/ingest-7-reordering-behind-a-proxy.md)
+- [ingest-8: a cluster that was founded again refused relays' spools, in complete windows](bugs/ingest-8-spools-late-in-new-cluster.md)
 - [Misstated scales, vendor counters and new racks had no safe side](bugs/inputs-without-a-safe-side.md)
 - [Bugs between the redesigns](bugs/integration-of-the-redesigns.md)
 - [An outage of an hour removed a valid sampling interval](bugs/interval-lost-in-outage.md)
+- [known-1: an sFlow datagram could count twice after its agent's restart](bugs/known-1-late-sflow-copy.md)
+- [known-2: reordered sFlow datagrams were refused as copies](bugs/known-2-reordered-sflow-refused.md)
+- [known-23: `explain` and `doctor` misled](bugs/known-23-explain-and-doctor.md)
+- [known-24: four reasons named the wrong cause](bugs/known-24-misleading-reasons.md)
 - [The status was `ok` while publication was 126 s behind](bugs/lagging-route-feed-status.md)
 - [Large cookies got 431, and an underscore in a receiver's host a wrong message (N8)](bugs/large-cookies-and-underscores.md)
 - [A restart's full tables left the prefixes of a late link event](bugs/late-event-leaves-prefixes.md)
@@ -252,6 +325,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A burst of link events stopped the watermarks of `routes derive`](bugs/link-event-burst.md)
 - [One link event out of order postponed all following ones](bugs/link-event-drift.md)
 - [One link event out of order ended `routes derive`](bugs/link-event-out-of-order.md)
+- [LLDP: cables of management ports could be imported](bugs/lldp-management-vrf.md)
 - [The locale changed verdicts and digests](bugs/locale-changes-digests.md)
 - [Loss beside a slow host or a slow service was missed](bugs/loss-beside-slow-host.md)
 - [A node without the last checkpoint was ready](bugs/lost-checkpoint-while-ready.md)
@@ -274,10 +348,24 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [No analyzer started with a `noexec` temporary directory](bugs/noexec-temporary-directory.md)
 - [A nonstandard counter over several ports or domains looked like loss](bugs/nonstandard-counter-over-ports.md)
 - [One earlier odd record validated a stale template for all switches](bugs/odd-record-validates-template.md)
+- [oncall-1: a later fault made a right drain `not_helped`](bugs/oncall-1-later-fault-undoes-drain.md)
+- [oncall-2: a switch that stopped forwarding got healthy cables alarmed](bugs/oncall-2-dead-switch.md)
+- [oncall-3: another link's fault made a repaired link `still_faulty`](bugs/oncall-3-later-fault-on-return.md)
+- [oncall-4: 30% to 50% loss on a host link got no alarm, and was called latency](bugs/oncall-4-heavy-host-loss.md)
+- [oncall-5: a spine that dropped 5% raised nothing](bugs/oncall-5-lossy-spine.md)
+- [oncall-6: a rack whose host links were all dead raised nothing](bugs/oncall-6-dead-rack.md)
 - [A one-way cut in a bare majority paused publication](bugs/one-way-cut-in-a-bare-majority.md)
 - [An only node that ended right after each start reached no remedy](bugs/only-node-never-counts-failures.md)
 - [Overlapping faults behind opaque hashes exhausted a small heap](bugs/opaque-faults-exhaust-heap.md)
 - [Healthy rates absorbed faults behind opaque hashes (W67, detector G1 and G2)](bugs/opaque-healthy-rates.md)
+- [operator-1: A restore ended the route connector for good](bugs/operator-1-restore-ends-route-feed.md)
+- [operator-10: A switch without routes gave a healthy uplink an alarm](bugs/operator-10-switch-without-routes.md)
+- [operator-3: after a complete upgrade, the documented rollback publishes nothing](bugs/operator-3-rollback-strands-senders.md)
+- [operator-4: A restored cluster refused the routes that it held](bugs/operator-4-restore-exceeds-route-limit.md)
+- [operator-5: `topology export` crashed on a `vtep_address` and emptied devices.csv](bugs/operator-5-export-with-vteps.md)
+- [operator-6: `members verify` skipped the control log](bugs/operator-6-verify-skips-control-log.md)
+- [operator-8: after a restore, `backup` overwrote a newer backup](bugs/operator-8-backup-after-a-restore.md)
+- [operator-9: `WavelineRoutesUnknown` matched every healthy standby](bugs/operator-9-standby-fires-rule.md)
 - [A voter of a former pair admitted an empty disk](bugs/outdated-voter-admits-empty-disk.md)
 - [A partly stored segment kept a new disk unready](bugs/partly-stored-segment-keeps-disk-unready.md)
 - [A new disk waited for a segment that no window needed](bugs/partly-stored-segment.md)
@@ -290,6 +378,13 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [rare-flaps: outages a minute apart were not named](bugs/rare-flaps.md)
 - [A new disk was ready without its fragments while two holders were down](bugs/ready-with-absent-fragment-holders.md)
 - [An alarm followed its link id to a healthy cable](bugs/reassigned-link-id.md)
+- [recheck-1: beside an inlet with a slow clock, a Kafka backlog discarded the correct inlet's records](bugs/recheck-1-slow-inlet-at-a-first-start.md)
+- [recheck-2: a fast inlet still made a Kafka backlog late if the rate rose](bugs/recheck-2-fast-inlet-at-a-rising-rate.md)
+- [recheck-3: gnmic beside node_exporter hid a reduced speed](bugs/recheck-3-speed-beside-gnmic.md)
+- [recheck-4: two gnmic collectors in one job removed all counters](bugs/recheck-4-redundant-collectors.md)
+- [recheck-5: an LLDP import dropped a host whose ports had one description](bugs/recheck-5-host-ports-with-one-description.md)
+- [recheck-6: `backup` replaced a symbolic link whose target was absent](bugs/recheck-6-dangling-link.md)
+- [recheck-7: `members verify` hid the readable segments behind a damaged header](bugs/recheck-7-verify-hides-readable-segments.md)
 - [Records without ports were traced unless they were first in their message](bugs/records-without-ports.md)
 - [A reduced route watermark was acknowledged in full](bugs/reduced-last-watermark.md)
 - [A reduced port speed on a quiet link was named late or never](bugs/reduced-speed-on-quiet-link.md)
@@ -297,6 +392,18 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A cut region lost its backlog if the attempt changed](bugs/region-cut-with-a-failover.md)
 - [A region that was cut off with its route feed lost its backlog](bugs/region-cut-with-its-route-feed.md)
 - [Counted batches got no answer after their shards had changed](bugs/regrouped-batches-need-index.md)
+- [relay-1: sFlow agents that restarted soon after their start lost most datagrams](bugs/relay-1-second-restart-refused.md)
+- [relay-10: a switch's sFlow drops were capped, so windows were complete at a true 82%](bugs/relay-10-drops-were-capped.md)
+- [relay-11: a relay restart discarded the templates of switches with a counter for each template](bugs/relay-11-restart-discards-templates.md)
+- [relay-12: a relay did not follow a clock correction of a few seconds](bugs/relay-12-small-clock-step.md)
+- [relay-2: a second copy of each sFlow datagram erased its drops from coverage](bugs/relay-2-copies-hide-drops.md)
+- [relay-3: removing a switch that still exported stopped all alarms for 10 minutes](bugs/relay-3-removed-switch.md)
+- [relay-4: an agent-wide `drops` counter counted once for each port](bugs/relay-4-shared-drop-counter.md)
+- [relay-5: with one packet report in each datagram, a lossy link got no alarm](bugs/relay-5-report-alone-in-a-message.md)
+- [relay-6: one valid IPFIX message failed its whole window](bugs/relay-6-report-beside-biflows.md)
+- [relay-7: losing the full sFlow datagrams left windows complete at a true 86%](bugs/relay-7-full-datagrams-lost.md)
+- [relay-8: IPFIX that lost every second datagram from its start had coverage 1.0](bugs/relay-8-alternate-loss.md)
+- [relay-9: switches of which only templates arrived left coverage at 1.0](bugs/relay-9-only-templates-arrive.md)
 - [Faults in a relay's diagnostics and listen addresses](bugs/relay-diagnostics.md)
 - [After a joint outage, a relay on a limited link lost its backlog](bugs/relay-on-a-limited-link.md)
 - [A released route batch halted the node](bugs/released-route-batch-read-as-digest.md)
@@ -331,6 +438,26 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Route feeds](bugs/route-feeds.md)
 - [Malformed route input was misread or got the wrong error](bugs/route-request-errors.md)
 - [One upload exhausted a node's heap](bugs/route-upload-memory.md)
+- [routes-1: the load of a drain that was just executed vanished](bugs/routes-1-executed-drain.md)
+- [routes-10: One change made a moved switch's stale table known](bugs/routes-10-moved-switch-keeps-stale-table.md)
+- [routes-11: the links between regions were not checked](bugs/routes-11-links-within-tier.md)
+- [routes-12: a host's drained cable counted as returned](bugs/routes-12-cable-returns.md)
+- [routes-14: `routes export` wrote a file that `analyze` refused](bugs/routes-14-export-of-removed-cable.md)
+- [routes-15: a link that a maintenance masks was not reported as unmonitored](bugs/routes-15-masked-sibling-not-unknown.md)
+- [routes-16: `trace` was exact on a hash that the cluster knew to be wrong](bugs/routes-16-trace-trusts-contradicted-hash.md)
+- [routes-17: After a takeover, a switch that the standby never reached stayed known](bugs/routes-17-standby-keeps-unreached-switch.md)
+- [routes-18: Sending a file of snapshots again reverted every newer change](bugs/routes-18-repeated-file-reverts-changes.md)
+- [routes-19: the example automation drained a repaired link](bugs/routes-19-old-still-faulty.md)
+- [routes-2: a bundle member's drain ignored the traffic of other grants](bugs/routes-2-bundle-after-grants.md)
+- [routes-20: grants separated two racks if one was unobserved](bugs/routes-20-unobserved-rack.md)
+- [routes-21: a rack that exported in bursts seemed idle](bugs/routes-21-export-bursts.md)
+- [routes-22: a rename released an open drain](bugs/routes-22-renamed-device.md)
+- [routes-3: links in maintenance and unequal speeds overstated the capacity of the next tier](bugs/routes-3-upper-capacity.md)
+- [routes-4: A resumed feed withdrew routes that were in force](bugs/routes-4-resumed-feed-withdraws-routes.md)
+- [routes-5: untraceable flows counted as no load](bugs/routes-5-untraceable-load.md)
+- [routes-6: a quiet host's only working cable was granted](bugs/routes-6-dead-sibling.md)
+- [routes-8: all uplinks of a rack were granted before its first routes](bugs/routes-8-unstated-rack.md)
+- [routes-9: With `--full-tables`, a takeover made all routes unknown for good](bugs/routes-9-full-tables-stay-unknown.md)
 - [Routes were acknowledged before the backup was applied, and lost](bugs/routes-before-restore.md)
 - [False alarms on healthy cables under packet sampling](bugs/sampled-false-alarms.md)
 - [A host's sFlow samples counted between its flow records](bugs/samples-between-slices.md)
@@ -375,11 +502,30 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Three wrong checks at the start of a node](bugs/start-up-checks.md)
 - [A step that the kernel always killed stopped publication](bugs/step-killed-every-time.md)
 - [A step that never ends, and figures that are not finite](bugs/step-that-never-ends.md)
+- [stress-1: one maintenance request a second stopped all publication](bugs/stress-1-maintenance-requests.md)
+- [stress-10: a supersede took effect but got 409](bugs/stress-10-supersede-gets-409.md)
+- [stress-2: one link's failing command blocked all others](bugs/stress-2-failing-command.md)
+- [stress-3: failing deliveries of drains appeared in no metric](bugs/stress-3-deliveries-without-metrics.md)
+- [stress-4: after a kind of alert was switched off, its ended alerts fired for 7 days](bugs/stress-4-disabled-alerts-keep-firing.md)
+- [stress-5: A large route request with an invalid line got a reset instead of 400](bugs/stress-5-large-invalid-route-request.md)
+- [stress-6: renewed credentials kept an expiring authority](bugs/stress-6-expiring-authority.md)
+- [stress-7: concurrent searches starved the analysis](bugs/stress-7-reads-starve-analysis.md)
+- [stress-8: sixteen overview requests ended a node](bugs/stress-8-overview-exhausts-heap.md)
 - [Frequent attempts kept a cut link in the tree (cluster 21)](bugs/suspicions-across-attempts.md)
 - [After a restore, one route of a takeover stood for its whole table](bugs/takeover-route-before-its-table.md)
 - [Throttled processors were taken for overload](bugs/throttling-taken-for-overload.md)
 - [A clock that is behind delays the backlog of an outage](bugs/tied-clocks-after-an-outage.md)
 - [Two clocks that disagree admit a future watermark](bugs/tied-clocks.md)
+- [tools-10: without a locale, `supersede --reason` stored a corrupted comment](bugs/tools-10-c-locale.md)
+- [tools-11: `members verify` did not read segment headers](bugs/tools-11-verify-skips-headers.md)
+- [tools-2: after two restores, receivers had no alarm for an open fault](bugs/tools-2-second-restore-hides-open-alarm.md)
+- [tools-3: after a restore, a webhook kept a wrong monitoring status](bugs/tools-3-monitoring-status-after-restore.md)
+- [tools-4: `members verify` approved the replacement of a stopped node that had the last good copy](bugs/tools-4-verify-with-an-absent-holder.md)
+- [tools-5: one corrupt blob of a single analyzer failed every backup, while `members verify` said "verified"](bugs/tools-5-corrupt-blob.md)
+- [tools-6: `backup` replaced a newer backup, a symbolic link or any other file](bugs/tools-6-backup-replaces-other-files.md)
+- [tools-7: the package could not use Kafka's default SASL mechanism](bugs/tools-7-package-lacks-kerberos.md)
+- [tools-8: `alarms --follow` omitted the restore event if the backup had no alarm](bugs/tools-8-follow-omits-restore-event.md)
+- [tools-9: commands exited with 0 although their output was not written](bugs/tools-9-unwritten-output.md)
 - [A transient defect stayed usual and validated a stale template](bugs/transient-defect-stays-usual.md)
 - [The search for drained switches could outlast a window](bugs/transit-search-cost.md)
 - [The evaluation took buffered records for lost ones](bugs/true-coverage-of-buffered-records.md)
@@ -404,6 +550,20 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [The upgrade from 236a423 closed alarms if timestamps were whole seconds](bugs/upgrade-with-whole-seconds.md)
 - [A zone cut during a rolling upgrade lost records (upgrade-zone-cut)](bugs/upgrade-zone-cut.md)
 - [An upgraded relay ignored its saved nodes](bugs/upgraded-relay-saved-nodes.md)
+- [verdicts-1: the maintenance of a bundle member hid a fault on its sibling](bugs/verdicts-1-maintenance-hides-sibling.md)
+- [verdicts-10: the advisory for a dead rack switch named its healthy partner](bugs/verdicts-10-dead-partner.md)
+- [verdicts-11: the advisory of a cable that was shut down ended as recovered](bugs/verdicts-11-shut-down-cable-recovers.md)
+- [verdicts-12: two members of a bundle with CRC errors excused each other](bugs/verdicts-12-members-excuse-each-other.md)
+- [verdicts-13: powering off a pausing host alarmed its link](bugs/verdicts-13-power-off-flapping-alarm.md)
+- [verdicts-14: host ports with one ifindex exchanged their counters](bugs/verdicts-14-repeated-host-ifindex.md)
+- [verdicts-2: a dead switch in maintenance got its neighbors named](bugs/verdicts-2-maintained-switch-blames-neighbor.md)
+- [verdicts-3: an impaired link in maintenance got the link in series alarmed](bugs/verdicts-3-maintenance-blames-link-in-series.md)
+- [verdicts-4: flows of a maintenance raised an alarm after its end](bugs/verdicts-4-alarm-after-maintenance.md)
+- [verdicts-5: a rebooted host got a `reduced_rate` alarm from a stale counter sample](bugs/verdicts-5-stale-standby-speed.md)
+- [verdicts-6: a member's alarm never ended as drained during its maintenance](bugs/verdicts-6-member-alarm-outlasts-drain.md)
+- [verdicts-7: draining or repairing a link with CRC errors alarmed its neighbors](bugs/verdicts-7-forwarded-errors-after-repair.md)
+- [verdicts-8: under packet sampling, a flapping link got links in series alarmed](bugs/verdicts-8-flapping-alarms-links-in-series.md)
+- [verdicts-9: a member that was shut down got new blackhole alarms](bugs/verdicts-9-shut-down-member-alarm-loop.md)
 - [W1: records in a gap were acknowledged and never counted](bugs/w01-acknowledged-in-a-gap.md)
 - [W2: a restored cluster acknowledged uncounted records](bugs/w02-acknowledged-after-restore.md)
 - [W3: an undecoded copy vouched for decoded records](bugs/w03-undecoded-copy.md)

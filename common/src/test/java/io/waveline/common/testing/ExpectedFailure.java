@@ -11,7 +11,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-  /** The bug's id in docs/known-issues.md. */
+  /** The bug's id in the known issues of README.md. */
   String bug();
 
   /** Text that the message of the test's {@link AssertionError} must contain. */
