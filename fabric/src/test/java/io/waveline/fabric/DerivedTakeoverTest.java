@@ -6,6 +6,7 @@ import static io.waveline.fabric.LiveDerivationTest.deriveTakeover;
 import static io.waveline.fabric.LiveDerivationTest.formatEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.forwarding.CompactedFeed;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
@@ -19,6 +20,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A derived feed replaces a writer that has read only some of its link events. */
 final class DerivedTakeoverTest {
+  private static final List<String> TIED_EVENTS =
+      List.of(
+          formatEvent(1_000, "0-0", false),
+          formatEvent(2_000, "1-0", false),
+          formatEvent(10_000, "parallel", false),
+          formatEvent(10_000, "0-0", true),
+          formatEvent(10_000, "1-0", true));
+
   private final Topology topology =
       LinkEventBurstTest.createBuilder(8, 6)
           .addLink(new Link("parallel", "s0", 2, "s6", 6, 100))
@@ -52,19 +61,38 @@ final class DerivedTakeoverTest {
   @CsvSource({"3, 6000", "4, 6000", "3, 13000", "4, 13000"})
   void successorAppliesTiedEventsOfParallelCables(int earlierEventCount, long committedMs)
       throws Exception {
-    List<String> events =
-        List.of(
-            formatEvent(1_000, "0-0", false),
-            formatEvent(2_000, "1-0", false),
-            formatEvent(10_000, "parallel", false),
-            formatEvent(10_000, "0-0", true),
-            formatEvent(10_000, "1-0", true));
-    commitPredecessor(events.subList(0, earlierEventCount), committedMs);
+    commitPredecessor(TIED_EVENTS.subList(0, earlierEventCount), committedMs);
 
     CompactedFeed successor =
-        LiveDerivationTest.deriveFeed(topology, String.join("", events), 11_000);
+        LiveDerivationTest.deriveFeed(topology, String.join("", TIED_EVENTS), 11_000);
     history.apply(successor.createTakeover(committedMs));
     history.apply(successor.addBatch(RouteBatch.of(List.of(), 15_000)));
+
+    for (long timeMs : new long[] {Math.max(committedMs + 1, 10_000), 15_000}) {
+      assertDownLinks(history, topology, timeMs, List.of("parallel"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 6000", "4, 6000", "4, 13000"})
+  void tiedEventsApplyWithoutAFurtherBatchOfTheSuccessor(int earlierEventCount, long committedMs)
+      throws Exception {
+    assertTiedEventsApplyAfterAnotherWatermark(earlierEventCount, committedMs);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "ended-successor", message = "tables at 13001 ms")
+  void tiedEventsApplyIfTheSuccessorEndsBehindTheCommittedWatermark() throws Exception {
+    assertTiedEventsApplyAfterAnotherWatermark(3, 13_000);
+  }
+
+  /** The successor ends at 11,000 ms, and another writer advances the watermark. */
+  private void assertTiedEventsApplyAfterAnotherWatermark(int earlierEventCount, long committedMs)
+      throws Exception {
+    commitPredecessor(TIED_EVENTS.subList(0, earlierEventCount), committedMs);
+
+    applyNewRun(history, topology, String.join("", TIED_EVENTS), 11_000);
+    history.advanceWatermark(15_000);
 
     for (long timeMs : new long[] {Math.max(committedMs + 1, 10_000), 15_000}) {
       assertDownLinks(history, topology, timeMs, List.of("parallel"));

@@ -28,13 +28,21 @@ final class DrainOperator {
   private final SimulatedCluster cluster;
   private final Map<String, Drain> grantById = new TreeMap<>();
   private int requestCount;
+  private int windowCountAtFirstRequest = Integer.MAX_VALUE;
 
   DrainOperator(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
 
+  /** Returns whether a drain was requested before the window at {@code index} was published. */
+  boolean canAffectWindow(int index) {
+    return index >= windowCountAtFirstRequest;
+  }
+
   /** Safety limits the drains of one rack's uplinks, and the budget those of one spine's links. */
   boolean requestDrains() {
+    windowCountAtFirstRequest =
+        Math.min(windowCountAtFirstRequest, cluster.publications.windows.size());
     RandomGenerator random = cluster.simulation.getRandom();
     int rack = random.nextInt(RACK_COUNT);
     int spine = random.nextInt(LeafSpineFabric.SPINE_COUNT);

@@ -93,8 +93,11 @@ final class OfflineComparison {
           "the cluster published %s, but the acknowledged messages give %s",
           published,
           expected);
-      events.addAll(
-          feed.apply(expected, countDrains(result.verdict().alarmChanges(), cluster, expected)));
+      List<AlarmChange> changes = result.verdict().alarmChanges();
+      if (cluster.drains.canAffectWindow(comparedCount)) {
+        changes = countDrains(changes, cluster, expected);
+      }
+      events.addAll(feed.apply(expected, changes));
       advisories.addAll(advisoryFeed.apply(expected, result.verdict().advisoryChanges()));
       for (AlarmEvent event : cluster.publications.alarms) {
         if (event.reason() == AlarmReason.OPERATOR
