@@ -225,6 +225,20 @@ class AcknowledgementTest {
     assertThat(cluster.getWindowLine(121).recordCount()).isEqualTo(1);
   }
 
+  /** Without an uptime, number 101 may be a copy from the first boot that the network delayed. */
+  @Test
+  void refusesAUsedSflowNumberThatDoesNotContinueTheNewBoot() {
+    cluster.commitRoutes(getWindowStartMs(10_000));
+    deliverWindow(0, createSflowMessages(0, 17_000, 1));
+    deliverWindow(1, createSflowMessages(1, 1, 2));
+    long historyId = cluster.getAnalyzer(0).getControlLog().getHistoryId();
+    long token = LeaseToken.encode(historyId, getWindowStartMs(121));
+
+    assertThat(deliverWindow(121, List.of(createSflowMessage(121, 101, token))))
+        .isEqualTo(Map.of(EXPIRED, 1));
+    assertThat(cluster.getWindowLine(121).recordCount()).isZero();
+  }
+
   private void deliverSflowRestart() {
     cluster.commitRoutes(getWindowStartMs(10_000));
     deliverWindow(0, createSflowMessages(0, 17_000, 1));
