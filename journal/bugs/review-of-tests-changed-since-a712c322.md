@@ -14,8 +14,8 @@ no seed changed, and no test was deleted.
 | `route-feeds.md`: a feed can restart from any earlier point | With `--full-tables` or after a restore, it must restart from its beginning | Narrower. It documents the rest of routes-4, without an expected failure |
 | `route-feeds.md`: standbys | A standby must start at the beginning of its input | A new condition in place of a fix. Its expected failure is `resumed-standby` |
 | `route-feeds.md`: `analyze` traces an export exactly as the cluster did | Not over a removed cable | Narrower. Before, `analyze` refused that file (routes-14) |
-| `automate-drains.md`, Limits | A dead member of a bundle without member records or counters counts as working. A grant ignores maintenance that has not begun | Two unsafe grants are documented in place of a fix, and neither has an expected failure. The first contradicts "Anything that Waveline does not know is a refusal" and the runbook's "seen working" |
-| `connect-routes.md` | The former route counts as known until a late gNMI change arrives | The rest of connectors-6, without an expected failure |
+| `automate-drains.md`, Limits | A dead member of a bundle without member records or counters counts as working. A grant ignores maintenance that has not begun | Two unsafe grants stood there in place of a fix, and have since moved to the known issues. `DrainGrantPropertyTest` leaves out the first, so `DeadMemberDrainTest` now shows its grant as the expected failure `unreported-members`. The second has no test |
+| `connect-routes.md` | The former route counts as known until a late gNMI change arrives | The rest of connectors-6. It is the known issue `gnmi-backlog`, without a test |
 | `backup.md` | A program that polls must reload `/open` after a second restore. A sender that connects over 12 s after the first is late | The first is in place of a fix, with the expected failure `tools-2`. The second bounds a loss that was unconditional |
 | `connect-kafka.md` | Beyond 128 MiB of an sFlow backlog, the right clock needs a third of the records, or two thirds at a first start | The rest of connectors-1, as a condition on "loses nothing" |
 | `relay.md` | After a minute of read errors, the relay passes over the rest of a spool file | A newly stated exception to "loses nothing". Before, one error discarded the file |
@@ -44,7 +44,7 @@ no seed changed, and no test was deleted.
 | `DrainSafetyTest`, `DrainLogTest`, `DrainObserverTest` | One entry point, window times, and a sentence that names the link | The same inputs and decisions |
 | `DrainLoadsTest` | The added records have no egress interface | The expectations are the same |
 | `known-failures.txt` | `microbursts-with-counters:1104` has left | It is in `runs.txt`, and must pass |
-| `limits.md` | The sFlow double count needs a coincidence | A smaller limit. `guarantees.md` is unchanged |
+| `limits.md` | The sFlow double count needs a coincidence | A smaller limit. No promise of `guarantees.md` changed |
 | `maintenance.md` | A fault that outlasts a maintenance counts from 15 s after its end | The cost of fixing verdicts-4 |
 | `internals/alarm-policy.md`, `internals/switch-counts.md` | Bursts, brief delays and full links withhold more alarms | The cost of fixing accuracy-4, 5 and 7 to 9. The alarm shares with port counters in `accuracy.md` predate them |
 | `route-feeds.md`, `configuration.md`, `runbook.md` | A restored cluster only warns about a next hop; unpublished records may use `min_free_mib`; more conditions for a safe drain | operator-1, the deadlock of a full disk, and the unsafe grants |
