@@ -8,8 +8,8 @@ sFlow specifies a counter for each sub-agent, so such an agent deviates, but the
 **To reproduce.** Write a capture of 180 s in which eight agents each send 20 datagrams a second, with six samples of one data source. Give each datagram the sub-agent id 0 or 1 at random.
 Number the datagrams of both ids with one counter, and their samples with another. Run `analyze`. With a datagram counter for each id, all windows are complete.
 
-**Cause.** It was not traced. The windows are also complete if each sub-agent numbers its own samples, so the gaps in the sample numbers take part.
+**Cause.** Coverage never joined the sub-agents of sFlow, so each one's gaps counted as loss.
 
-**Still open.** No fix was tried.
+**Fix.** They are joined like the domains of the other protocols; see [export-2](export-2-recordless-domain-on-shared-counter.md).
 
-**Tests.** `TrueCoverageTest.windowsAreCompleteIfSflowSubAgentsShareOneCounter` is expected to fail. `windowsAreCompleteIfEachSflowSubAgentHasItsOwnCounter` is its control.
+**Tests.** `TrueCoverageTest.windowsAreCompleteIfSflowSubAgentsShareOneCounter`, with `windowsAreCompleteIfEachSflowSubAgentHasItsOwnCounter` as its control.

@@ -6,18 +6,18 @@ Found by an independent model testing the relay.
 
 **Cause.** A lost datagram was given the mean size of those that arrived. The samples' own sequence numbers were ignored.
 
-**Fix.** A relay states a sample gap in message version 7: the samples that it missed, and the datagrams that held them. Coverage multiplies the datagrams that
+**Fix.** A relay states a sample gap: the samples that it missed, and the datagrams that held them. Coverage multiplies the datagrams that
 are missing after deduplication by that ratio. A port shows its part of a gap only with its next sample, so each missed datagram is weighted by the port's share
 of the samples, and the unmeasured rest follows the ratio of the whole window. Numbers that skip without a missed datagram are not used.
 
 Adding the missed samples to the drops would count what the partner relay delivered. Sequence numbers for each port in the checkpoint would be exact, but need
 an entry for every port of the fabric. The first version measured from an agent's second sample on; with 48 ports and 95% loss, only ports that recurred early
 were measured, and 2 of 400 random scenarios had complete windows at 0.88. It now waits for four samples for each port. Taking a port's
-share from its latest interval alone was noisy, so the share is now a moving mean. The same test showed that a template inside an outage made the rest of its second count
+share from its latest interval alone was noisy, so the share became a moving mean, which caused [export-1](export-1-bursty-ports-hide-loss.md). The same test showed that a template inside an outage made the rest of its second count
 twice, as a gap and as a forecast, which gave 0.940 at a true 0.971.
 
 **Undecidable.** NetFlow v9 numbers only its datagrams. A lost one of 30 records and a lost one of 2 leave equal inputs.
 
 **Test.** `TrueCoverageTest`, with `FULL_DATAGRAMS` and `SMALL_DATAGRAMS`.
 
-**Cost.** Eight bytes in a message that follows a gap. Analyzers must be upgraded before relays.
+**Cost.** Up to 18 bytes in a message that follows a gap; see [export-4](export-4-old-analyzers-refuse-sample-gaps.md).

@@ -10,8 +10,8 @@ Found by an independent model testing the relay.
 arrives in a second, gaps of up to 50,000 records a second are loss. That also covers a path that passes only the last, small datagram of each flush. Lost
 datagrams of NetFlow v9 and sFlow get the mean size of the window's other streams.
 
-**Undecidable.** Before a stream's second message there is no gap, so the inputs equal those of an idle switch. A slow exporter whose numbers count bytes equals
-one that loses most records, and is now taken as lossy.
+**Undecidable.** Before a stream's second message there is no gap, so the inputs equal those of an idle switch. A slow exporter whose numbers count bytes was
+taken as lossy too; see [export-3](export-3-irregular-numbers-stop-alarms.md).
 
 **Test.** `TrueCoverageTest`, with `ALL_RECORDS` and `ALL_BUT_ONE_A_SECOND`.
 

@@ -80,16 +80,14 @@ final class ExporterStreams {
 
   /** Returns one tally for each counter. */
   private List<StreamTally> joinStreams(List<StreamTally> tallies) {
-    // An untimed stream's numbers also remove duplicates, by domain.
-    if (tallies.getFirst().key.domain() != tallies.getLast().key.domain()
-        && tallies.getFirst().unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS) {
+    if (tallies.getFirst().key.domain() != tallies.getLast().key.domain()) {
       StreamTally merged = StreamTally.merge(tallies);
       if (joinSequences(merged, tallies, models, false)) {
+        merged.clearSampleGaps();
         return List.of(merged);
       }
     }
-    if (tallies.size() == 1
-        && tallies.getFirst().unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS) {
+    if (tallies.size() == 1) {
       continueOtherDomain(tallies.getFirst());
     }
     List<StreamTally> streams = new ArrayList<>();

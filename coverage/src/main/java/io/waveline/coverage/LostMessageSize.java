@@ -26,8 +26,14 @@ record LostMessageSize(double meanSize, double sizeFactor) {
     for (StreamTally tally : tallies) {
       recordCount += (double) tally.recordCount;
       messageCount += tally.activeMessageCount;
-      gapSamples += (double) tally.gapSampleCount;
-      expectedGapSamples += tally.getGapDatagrams() * tally.estimateRecordsPerMessage();
+    }
+    for (List<StreamTally> group : StreamTally.groupByProtocol(tallies)) {
+      // Several sub-agents may share a counter, which inflates their missed datagrams.
+      if (group.size() == 1) {
+        StreamTally tally = group.getFirst();
+        gapSamples += (double) tally.gapSampleCount;
+        expectedGapSamples += tally.getGapDatagrams() * tally.estimateRecordsPerMessage();
+      }
     }
     return new LostMessageSize(recordCount / messageCount, gapSamples / expectedGapSamples);
   }

@@ -62,6 +62,7 @@ final class StreamModel {
   private final int[] matchCounts = new int[SequenceRule.COUNT];
 
   private final SeparateCounters counters = new SeparateCounters();
+  private final StepModel steps = new StepModel();
   private int irregularity;
   private int lastSequence;
   private int lastSize;
@@ -116,6 +117,7 @@ final class StreamModel {
       boolean representsSource,
       ExporterObservation observation) {
     SequenceRule rule = learnRule(tally);
+    learnSteps(tally);
     SequenceRule standardRule = tally.unit.standardRule;
     SeparateCounters.Gaps gaps =
         counters.advanceCounters(
@@ -161,7 +163,8 @@ final class StreamModel {
     observation.droppedSampleCount += tally.droppedSampleCount;
     observation.refusedRecordCount += tally.refusedRecordCount;
     observation.hasConstantSequence |= rule == SequenceRule.CONSTANT;
-    observation.hasIrregularSequence |= isIrregular() && !hasSeparateCounters;
+    observation.hasIrregularSequence |=
+        (isIrregular() || hasOtherUnit(rule)) && !hasSeparateCounters;
     observation.recordCount += tally.recordCount;
     observation.activeSeconds |= tally.activeSeconds;
     for (int second = 0; second < WINDOW_SECONDS; second++) {
@@ -293,7 +296,8 @@ final class StreamModel {
     // The share of a second's messages that follow, or precede, one that arrived.
     double partialSecond =
         0.01 + 0.5 * (1 - (double) Integer.bitCount(tally.activeSeconds) / tally.messageCount);
-    boolean countsGaps = !isIrregular() || isRemainder || hasSmallGaps(tally, rule);
+    boolean countsGaps =
+        !hasOtherUnit(rule) && (!isIrregular() || isRemainder || hasSmallGaps(tally, rule));
     double missingUnits = 0;
     double randomMissingUnits = 0;
     boolean hasPredecessor = unitsPerSecond > 0;
@@ -364,6 +368,11 @@ final class StreamModel {
 
   private boolean isIrregular() {
     return irregularity >= MIN_REPORTED_IRREGULARITY;
+  }
+
+  /** Returns whether the numbers count something other than messages or records, such as bytes. */
+  private boolean hasOtherUnit(SequenceRule rule) {
+    return irregularity > MIN_IRREGULARITY && steps.excludesLoss(rule);
   }
 
   /** Returns the units a second above which a gap is a reset. */
@@ -444,6 +453,20 @@ final class StreamModel {
     return tally.restrictRule(rule);
   }
 
+  private void learnSteps(StreamTally tally) {
+    if (irregularity == MIN_IRREGULARITY) {
+      return;
+    }
+    if (unitsPerSecond > 0) {
+      steps.addStep(lastSize, tally.runs.getFirst().firstSequence() - lastSequence);
+    }
+    for (int index = 1; index < tally.runs.size(); index++) {
+      MessageRun previous = tally.runs.get(index - 1);
+      steps.addStep(
+          previous.lastSize(), tally.runs.get(index).firstSequence() - previous.lastSequence());
+    }
+  }
+
   /** Returns the signed distance from the last message to the first of {@code tally}. */
   int measureGap(StreamTally tally, SequenceRule rule) {
     return tally.runs.getFirst().applyRule(rule).startSequence()
@@ -484,12 +507,13 @@ final class StreamModel {
     writer.writeByte(sourceIndex).writeByte(recordWindowCount).writeSignedVarLong(lastRecordSecond);
     counters.writeTo(writer);
     writer.writeFloat(lostRecordsPerSecond);
+    steps.writeTo(writer);
   }
 
   /**
    * Version 1 has the next sequence number and no rule, version 2 has no source, version 3 has one
    * counter, and version 4 has counters without ids, which are learned again. Version 5 has no rate
-   * of loss.
+   * of loss and no steps.
    */
   static StreamModel readFrom(BinaryReader reader, int version) {
     StreamModel model = new StreamModel(StreamKey.readFrom(reader));
@@ -521,7 +545,10 @@ final class StreamModel {
     } else if (version > 4) {
       model.counters.readPositions(reader);
     }
-    model.lostRecordsPerSecond = version > 5 ? reader.readFloat() : 0;
+    if (version > 5) {
+      model.lostRecordsPerSecond = reader.readFloat();
+      model.steps.readState(reader);
+    }
     return model;
   }
 }

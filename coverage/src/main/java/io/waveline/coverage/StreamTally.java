@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What one stream delivered in one window. */
 public final class StreamTally {
@@ -140,6 +141,12 @@ public final class StreamTally {
     return (double) gapDatagramUnits / SampleGap.UNITS_PER_DATAGRAM;
   }
 
+  /** On a shared counter, a sub-agent's gaps include the datagrams of the others. */
+  void clearSampleGaps() {
+    gapSampleCount = 0;
+    gapDatagramUnits = 0;
+  }
+
   /** Requires a message that counts. Without one, the stream is silent. */
   public void addRefusedRecords(long count) {
     refusedRecordCount += count;
@@ -148,17 +155,23 @@ public final class StreamTally {
   /** Finishes {@code tallies}, which are sorted by key. */
   public static void finishAll(List<StreamTally> tallies) {
     for (List<StreamTally> group : groupByProtocol(tallies)) {
-      int[] sequences =
-          group.size() == 1
-              ? new int[0]
-              : group.stream()
-                  .flatMapToInt(
-                      tally -> IntStream.range(0, tally.messages.size()).map(tally::getSequence))
-                  .sorted()
-                  .distinct()
-                  .toArray();
-      group.forEach(tally -> tally.finish(sequences));
+      if (group.size() == 1) {
+        group.getFirst().finish();
+        continue;
+      }
+      int[] sequences = listSequences(group.stream());
+      int[] recordlessSequences =
+          listSequences(group.stream().filter(tally -> tally.activeMessageCount == 0));
+      group.forEach(tally -> tally.finish(sequences, recordlessSequences));
     }
+  }
+
+  private static int[] listSequences(Stream<StreamTally> tallies) {
+    return tallies
+        .flatMapToInt(tally -> IntStream.range(0, tally.messages.size()).map(tally::getSequence))
+        .sorted()
+        .distinct()
+        .toArray();
   }
 
   /** Divides sorted {@code tallies} by exporter and protocol. */
@@ -174,13 +187,20 @@ public final class StreamTally {
     return groups;
   }
 
+  /** Finishes the only stream of an exporter and protocol. */
+  public void finish() {
+    finish(new int[0], new int[0]);
+  }
+
   /**
    * Joins the messages into runs, under the rule that fits this window best.
    *
    * @param sequences the ascending numbers of all of the exporter's streams. No run skips one,
    *     because the streams may share a counter whose steps equal a size by chance.
+   * @param recordlessSequences the ascending numbers of its streams without records. Where numbers
+   *     count records, such a message repeats a number, and a run ends there too.
    */
-  public void finish(int... sequences) {
+  private void finish(int[] sequences, int[] recordlessSequences) {
     hasWholeLastSecond = isLastMessageSmallest();
     for (int index = 1; index < messages.size(); index++) {
       SequenceRule.countMatches(
@@ -199,7 +219,9 @@ public final class StreamTally {
     for (int last = 0; last < messages.size(); last++) {
       if (last + 1 == messages.size()
           || rule.getEnd(getSequence(last), getSize(last)) != getStart(rule, last + 1)
-          || hasNumberBetween(sequences, getSequence(last), getSequence(last + 1))) {
+          || hasNumberBetween(sequences, getSequence(last), getSequence(last + 1))
+          || (getSequence(last) != getSequence(last + 1)
+              && Arrays.binarySearch(recordlessSequences, getStart(rule, last + 1)) >= 0)) {
         runs.add(
             new MessageRun(
                 getSequence(first),
@@ -308,14 +330,20 @@ public final class StreamTally {
     return rule == SequenceRule.MESSAGES ? 1 : Math.max(1, estimateRecordsPerMessage());
   }
 
-  /** Returns how many runs begin before the end of their predecessor under {@code rule}. */
-  long countOverlaps(SequenceRule rule) {
-    List<SequenceRun> ruleRuns = listRuns(rule);
-    return IntStream.range(1, runs.size())
-        .filter(
-            index ->
-                ruleRuns.get(index).startSequence() - ruleRuns.get(index - 1).endSequence() < 0)
-        .count();
+  /**
+   * Returns how many runs overlap their predecessor under {@code rule} by over a quarter of the
+   * message between their numbers. An exporter that miscounts its records overlaps by less.
+   */
+  int countOverlaps(SequenceRule rule) {
+    int count = 0;
+    for (int index = 1; index < runs.size(); index++) {
+      MessageRun previous = runs.get(index - 1);
+      MessageRun run = runs.get(index);
+      int overlap = previous.applyRule(rule).endSequence() - run.applyRule(rule).startSequence();
+      int step = run.firstSequence() - previous.lastSequence();
+      count += overlap > 0 && 4L * overlap > (long) step + overlap ? 1 : 0;
+    }
+    return count;
   }
 
   /**

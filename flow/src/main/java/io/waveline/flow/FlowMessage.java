@@ -93,7 +93,7 @@ public final class FlowMessage {
   private void validateLayout(int availableBytes, int index) {
     if (data[offset] < OLDEST_VERSION || data[offset] > VERSION) {
       throw createError(
-          index, "unsupported format version %d; expected 2 to 7", data[offset] & 0xff);
+          index, "unsupported format version %d; expected 2 to 6", data[offset] & 0xff);
     }
     if (availableBytes < MIN_LENGTH || getLength() > availableBytes) {
       throw createError(index, "truncated after %d bytes", availableBytes);
@@ -250,19 +250,14 @@ public final class FlowMessage {
   }
 
   public SampleGap getSampleGap() {
-    return hasSampleGap()
-        ? new SampleGap(
-            LittleEndian.getInt(data, getSampleGapOffset()) & Integer.MAX_VALUE,
-            LittleEndian.getInt(data, getSampleGapOffset() + Integer.BYTES) & Integer.MAX_VALUE)
-        : SampleGap.NONE;
-  }
-
-  private boolean hasSampleGap() {
-    return data[offset] > MessageLayout.SAMPLE_DETAILS_VERSION;
-  }
-
-  private int getSampleGapOffset() {
-    return getLeaseTokenOffset() + (hasLeaseToken() ? Long.BYTES : 0);
+    if (hasDropSection()) {
+      for (DropNotification entry : readDropSection()) {
+        if (SampleGap.isStatedBy(entry)) {
+          return SampleGap.fromEntry(entry);
+        }
+      }
+    }
+    return SampleGap.NONE;
   }
 
   private int getShortfall() {
@@ -456,7 +451,13 @@ public final class FlowMessage {
   }
 
   public List<DropNotification> getDropNotifications() {
-    return hasDropSection() ? CounterSection.DROPS.readEntries(data, getCountersEnd()) : List.of();
+    return hasDropSection()
+        ? readDropSection().stream().filter(entry -> !SampleGap.isStatedBy(entry)).toList()
+        : List.of();
+  }
+
+  private List<DropNotification> readDropSection() {
+    return CounterSection.DROPS.readEntries(data, getCountersEnd());
   }
 
   /** Returns the names in options records and in sFlow counter samples. */
@@ -555,8 +556,8 @@ public final class FlowMessage {
   }
 
   private int getHeaderEnd() {
-    return getSampleGapOffset()
-        + (hasSampleGap() ? Long.BYTES : 0)
+    return getLeaseTokenOffset()
+        + (hasLeaseToken() ? Long.BYTES : 0)
         + ((getFlags() & HAS_REVERSE_ROWS) == 0 ? 0 : Short.BYTES);
   }
 

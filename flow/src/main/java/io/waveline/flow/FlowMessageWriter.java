@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
  * method. Each field gets the smallest width that holds it in every record of the message.
  */
 public final class FlowMessageWriter {
-  private static final int MAX_HEADER_LENGTH = MessageLayout.EXPORTER_OFFSET + 70;
+  private static final int MAX_HEADER_LENGTH = MessageLayout.EXPORTER_OFFSET + 62;
 
   private final FlowMessage message = new FlowMessage();
   private final RowWriter rows = new RowWriter();
@@ -29,7 +29,6 @@ public final class FlowMessageWriter {
   private long exportTimeMs;
   private int uptimeOrTemplateId;
   private long leaseToken;
-  private SampleGap sampleGap = SampleGap.NONE;
   private int version4Flags;
 
   /** Starts an IPFIX message from source port 0. */
@@ -60,7 +59,6 @@ public final class FlowMessageWriter {
     names.clear();
     version4Flags = 0;
     leaseToken = LeaseToken.NONE;
-    sampleGap = SampleGap.NONE;
     return this;
   }
 
@@ -79,9 +77,11 @@ public final class FlowMessageWriter {
     return this;
   }
 
-  /** Adds a drop notification. A message holds at most 65535. */
+  /** Adds a drop notification, unless its reason is the reserved one. A message holds 65534. */
   public FlowMessageWriter addDropNotification(DropNotification notification) {
-    drops.add(notification);
+    if (!SampleGap.isStatedBy(notification)) {
+      drops.add(notification);
+    }
     return this;
   }
 
@@ -122,8 +122,11 @@ public final class FlowMessageWriter {
     return this;
   }
 
-  public FlowMessageWriter setSampleGap(SampleGap gap) {
-    sampleGap = gap;
+  /** States the message's only sample gap, unless {@code gap} is empty. */
+  public FlowMessageWriter addSampleGap(SampleGap gap) {
+    if (gap.datagramUnits() > 0) {
+      drops.add(gap.toEntry());
+    }
     return this;
   }
 
@@ -190,11 +193,6 @@ public final class FlowMessageWriter {
       LittleEndian.putLong(buffer, length, leaseToken);
       length += Long.BYTES;
     }
-    if (sampleGap.datagramUnits() > 0) {
-      LittleEndian.putInt(buffer, length, sampleGap.sampleCount());
-      LittleEndian.putInt(buffer, length + Integer.BYTES, sampleGap.datagramUnits());
-      length += Long.BYTES;
-    }
     if (rows.getReverseRowCount() > 0) {
       flags |= MessageLayout.HAS_REVERSE_ROWS;
       LittleEndian.putShort(buffer, length, rows.getReverseRowCount());
@@ -225,11 +223,8 @@ public final class FlowMessageWriter {
   }
 
   private int selectVersion() {
-    if (sampleGap.datagramUnits() > 0) {
-      return MessageLayout.VERSION;
-    }
     if (rows.hasSampleDetails() || !drops.isEmpty() || !names.isEmpty()) {
-      return MessageLayout.SAMPLE_DETAILS_VERSION;
+      return MessageLayout.VERSION;
     }
     if ((getRecordFlags() & MessageLayout.EXTENDED_FLAGS_MASK) != 0
         || leaseToken != LeaseToken.NONE) {

@@ -14,7 +14,6 @@ import io.waveline.common.LittleEndian;
  * 36 exporter address (4 or 16)
  *    if flagged: sFlow uptime in ms, or template id, u32
  *    if flagged: sFlow lease token u64
- *    from version 7: missing samples u32 | missed datagrams u32
  *    if flagged: reverse row count u16
  *    if flagged: counter sample count u16 | counter samples
  *    with that flag, from version 6: drop notification count u16 | drop notifications
@@ -27,10 +26,7 @@ final class MessageLayout {
    * Adds drop notifications, interface names, and {@link SampleDetails} in the high half of {@link
    * #TCP_SEQUENCE}.
    */
-  static final int SAMPLE_DETAILS_VERSION = 6;
-
-  /** Adds the {@link SampleGap}, which every message of this version has. */
-  static final int VERSION = 7;
+  static final int VERSION = 6;
 
   /** Adds {@link #EXTENDED_ATTRIBUTES} and {@link #HAS_REVERSE_ROWS}. */
   static final int EXTENDED_VERSION = 5;

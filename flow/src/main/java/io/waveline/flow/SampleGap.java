@@ -12,6 +12,12 @@ public record SampleGap(int sampleCount, int datagramUnits) {
   public static final int UNITS_PER_DATAGRAM = 1024;
   public static final SampleGap NONE = new SampleGap(0, 0);
 
+  /**
+   * Marks the entry among a message's drop notifications that holds the gap. sFlow assigns no such
+   * reason, so analyzers that know no sample gaps accept the message and ignore the entry.
+   */
+  private static final int RESERVED_REASON = -1;
+
   /** Keeps the ratio if a value exceeds the range of an int. */
   public static SampleGap of(double sampleCount, double datagramCount) {
     double units = Math.ceil(datagramCount * UNITS_PER_DATAGRAM);
@@ -19,5 +25,18 @@ public record SampleGap(int sampleCount, int datagramUnits) {
     return units == 0
         ? NONE
         : new SampleGap((int) (sampleCount / divisor), (int) (units / divisor));
+  }
+
+  static boolean isStatedBy(DropNotification entry) {
+    return entry.reason() == RESERVED_REASON;
+  }
+
+  static SampleGap fromEntry(DropNotification entry) {
+    return new SampleGap(
+        entry.ingressIfindex() & Integer.MAX_VALUE, entry.egressIfindex() & Integer.MAX_VALUE);
+  }
+
+  DropNotification toEntry() {
+    return new DropNotification(sampleCount, datagramUnits, RESERVED_REASON);
   }
 }

@@ -180,6 +180,9 @@ class SflowDecodingTest {
 
     assertThat(sink.messages.getLast().getSampleGap())
         .isEqualTo(new SampleGap(sampleCount, datagramUnits));
+    assertThat(sink.messages.getLast().getDropNotifications()).isEmpty();
+    // During a rolling upgrade, analyzers refuse a batch that has any later version.
+    assertThat((int) sink.messages.getLast().toByteArray()[0]).as("version").isBetween(2, 6);
   }
 
   @Test

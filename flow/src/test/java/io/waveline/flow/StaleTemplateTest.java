@@ -85,6 +85,22 @@ class StaleTemplateTest {
   }
 
   @Test
+  void positionOfARareTemplateFromAnEarlierBootIsIgnored() {
+    byte[] rareTemplate = buildIpfixTemplate(257, FIELDS);
+    byte[] rareData = buildSet(257, RECORD);
+    sendIpfix(0, 5001, TEMPLATE, rareTemplate, DATA);
+    sendIpfix(0, 5000, DATA);
+    sendIpfix(1, 5002, rareData);
+    sendIpfix(20, 0, TEMPLATE, rareTemplate, DATA);
+    restartRelay();
+
+    sendIpfix(40, 1, rareData);
+    sendIpfix(40, 2, DATA);
+
+    assertThat(sink.records).hasSize(2);
+  }
+
+  @Test
   void delayedCopyIsNoRestart() {
     sendIpfix(0, 5000, TEMPLATE, DATA);
     restartRelay();

@@ -3,9 +3,9 @@ package io.waveline.detector.step;
 import static io.waveline.window.StarFabric.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.offline.WindowAnalyzer;
 import io.waveline.detector.step.WireExporter.Format;
+import io.waveline.detector.step.WireExporter.Variant;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.Wire;
 import io.waveline.flow.decoding.DatagramDecoder;
@@ -109,6 +109,10 @@ class TrueCoverageTest {
       List.of(new DatagramDecoder((_, _) -> {}), new DatagramDecoder((_, _) -> {}));
   private final List<byte[]> messages = new ArrayList<>();
   private long emittedCount;
+  private Variant variant = Variant.NONE;
+
+  /** A slow exporter sends one message of 4 to 30 records a second. */
+  private boolean isSlow;
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("waveline.firstSeed", 0);
@@ -150,6 +154,71 @@ class TrueCoverageTest {
         new Random(1));
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void statusIsRightInARandomScenarioWithBurstyPorts(long seed) throws MalformedDatagramException {
+    Random random = new Random(new Random(seed).nextLong());
+    Scenario scenario;
+    do {
+      scenario = Scenario.draw(random);
+    } while (scenario.format != Format.SFLOW
+        || scenario.portCount == 1
+        || scenario.loss == Loss.DROPPED_SAMPLES);
+    variant = Variant.BURSTY_PORTS;
+    assertStatusIsRight(scenario, random);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SFLOW, BURSTY_PORTS, 0.1, 48, false",
+    "SFLOW, RECORDLESS_DOMAIN, 0, 4, false",
+    "SFLOW, RECORDLESS_DOMAIN, 0.1, 4, false",
+    "IPFIX, RECORDLESS_DOMAIN, 0, 1, false",
+    "IPFIX, RECORDLESS_DOMAIN, 0.01, 1, false",
+    "IPFIX, RECORDLESS_DOMAIN, 0.1, 1, false",
+    "IPFIX_COUNTING_ITS_OWN_RECORDS, RECORDLESS_DOMAIN, 0, 1, false",
+    "NETFLOW9, RECORDLESS_DOMAIN, 0, 1, false",
+    "SFLOW, SHARED_COUNTER, 0, 4, false",
+    "SFLOW, SHARED_COUNTER, 0.01, 4, false",
+    "SFLOW, SHARED_COUNTER, 0.1, 4, false",
+    "IPFIX, NUMBERS_COUNT_BYTES, 0, 1, true",
+    "NETFLOW9, NUMBERS_COUNT_BYTES, 0, 1, true",
+    "IPFIX, TEN_NUMBERS_PER_RECORD, 0, 1, false",
+    "IPFIX, TEN_NUMBERS_PER_RECORD, 0, 1, true",
+    "NETFLOW9, NUMBERS_OMIT_RECORDS, 0, 1, true"
+  })
+  void statusIsRightWithAVariantOfTheExporters(
+      Format format, Variant variant, double lossRate, int portCount, boolean isSlow)
+      throws MalformedDatagramException {
+    this.variant = variant;
+    this.isSlow = isSlow;
+    assertStatusIsRight(
+        new Scenario(
+            format,
+            Loss.RANDOM,
+            lossRate,
+            EXPORTER_COUNT,
+            0,
+            portCount,
+            Delivery.ONE_COPY,
+            Event.NONE),
+        new Random(Long.getLong("waveline.firstSeed", 1)));
+  }
+
+  /** No analysis can tell these exporters apart, so the steps of both count as loss. */
+  @Test
+  void netflow9WithStepsOfTenEqualsNetflow9ThatLosesNineOfTenDatagrams() {
+    WireExporter lossless =
+        new WireExporter(Format.NETFLOW9, Variant.TEN_NUMBERS_PER_MESSAGE, 0, 1, 0, new Random(1));
+    WireExporter lossy = new WireExporter(Format.NETFLOW9, 0, 1, 0, new Random(1));
+    for (int index = 0; index < 100; index++) {
+      long timeMs = 50L * index;
+      assertThat(lossy.encodeDatagram(timeMs, 6)).isEqualTo(lossless.encodeDatagram(timeMs, 6));
+      // Datagrams without records draw no random numbers.
+      IntStream.range(0, 9).forEach(_ -> lossy.encodeDatagram(timeMs, 0));
+    }
+  }
+
   /** Two scenarios that further seeds have found. */
   @ParameterizedTest
   @ValueSource(longs = {1_093, 1_646})
@@ -159,7 +228,6 @@ class TrueCoverageTest {
 
   /** The datagrams that only one relay missed dilute the measured size of the lost ones. */
   @Test
-  @ExpectedFailure(bug = "relay-7", message = "5: 0.95")
   void statusIsRightWhenBothRelaysBeginToLoseTheFullDatagrams() throws MalformedDatagramException {
     statusIsRightInARandomScenario(1_238);
   }
@@ -170,7 +238,6 @@ class TrueCoverageTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "ingest-6", message = "statuses without loss")
   void windowsAreCompleteIfSflowSubAgentsShareOneCounter() throws MalformedDatagramException {
     assertSubAgentsAreComplete(/* sharesCounter= */ true);
   }
@@ -214,7 +281,12 @@ class TrueCoverageTest {
             .mapToObj(
                 index ->
                     new WireExporter(
-                        scenario.format, index, scenario.portCount, START_MS - 86_400_000, random))
+                        scenario.format,
+                        variant,
+                        index,
+                        scenario.portCount,
+                        START_MS - 86_400_000,
+                        random))
             .toList();
     byte[] checkpoint = {};
     List<String> wrongWindows = new ArrayList<>();
@@ -270,11 +342,20 @@ class TrueCoverageTest {
           deliverDatagram(template, index, timeMs, 1);
         }
       }
+      if (variant == Variant.RECORDLESS_DOMAIN && offsetMs % 1000 == 350) {
+        deliverDatagram(exporter.encodeDatagram(timeMs, 0, 1), index, timeMs, 0);
+      }
+      if (isSlow && offsetMs % 1000 != 0) {
+        continue;
+      }
       Loss loss =
           index < scenario.impairedCount && offsetMs >= scenario.onsetMs
               ? scenario.loss
               : Loss.NONE;
-      int size = random.nextInt(20) == 0 ? FULL_SIZE : random.nextInt(1, 5);
+      int size =
+          isSlow
+              ? random.nextInt(4, 31)
+              : random.nextInt(20) == 0 ? FULL_SIZE : random.nextInt(1, 5);
       emittedCount += size;
       for (int remaining = loss == Loss.DROPPED_SAMPLES ? size : 0; remaining > 0; remaining--) {
         if (random.nextDouble() < scenario.lossRate) {

@@ -29,11 +29,30 @@ final class WireExporter {
     }
   }
 
+  /** A deviation from evenly loaded ports and one domain with standard numbers. */
+  enum Variant {
+    NONE,
+    /** One sFlow port has 98% of the samples, and another one takes over every 1 to 3 s. */
+    BURSTY_PORTS,
+    /** A second domain on the same counter sends one message without records a second. */
+    RECORDLESS_DOMAIN,
+    /** The records are divided among four domains on one counter. */
+    SHARED_COUNTER,
+    NUMBERS_COUNT_BYTES,
+    TEN_NUMBERS_PER_RECORD,
+    TEN_NUMBERS_PER_MESSAGE,
+    /** The numbers count records, but omit one in 30% of the messages. */
+    NUMBERS_OMIT_RECORDS
+  }
+
   private final Format format;
   private final long sourceAddress;
   private final long destinationAddress;
   private final Random random;
   private final int portCount;
+  private final Variant variant;
+  private int busyPort;
+  private long burstEndMs;
   private long bootMs;
   private int sequence;
 
@@ -44,6 +63,12 @@ final class WireExporter {
   private int totalDropCount;
 
   WireExporter(Format format, int index, int portCount, long bootMs, Random random) {
+    this(format, Variant.NONE, index, portCount, bootMs, random);
+  }
+
+  WireExporter(
+      Format format, Variant variant, int index, int portCount, long bootMs, Random random) {
+    this.variant = variant;
     this.format = format;
     this.portCount = portCount;
     this.random = random;
@@ -70,31 +95,51 @@ final class WireExporter {
 
   /** A datagram without records has the template, if the protocol has templates. */
   byte[] encodeDatagram(long timeMs, int recordCount) {
+    return encodeDatagram(
+        timeMs, recordCount, variant == Variant.SHARED_COUNTER ? random.nextInt(4) : 0);
+  }
+
+  byte[] encodeDatagram(long timeMs, int recordCount, int domain) {
+    if (variant == Variant.BURSTY_PORTS && timeMs >= burstEndMs) {
+      busyPort = random.nextInt(portCount);
+      burstEndMs = timeMs + random.nextInt(1_000, 3_000);
+    }
     long uptimeMs = timeMs - bootMs;
     long second = timeMs / 1000;
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     for (int index = 0; index < recordCount; index++) {
-      output.writeBytes(format.isSflow() ? encodeSample() : encodeRecord(uptimeMs));
+      output.writeBytes(format.isSflow() ? encodeSample(domain) : encodeRecord(uptimeMs));
     }
     byte[] records = output.toByteArray();
     int first = sequence;
-    sequence += format.isSflow() || format == Format.NETFLOW9 ? 1 : recordCount;
+    sequence +=
+        switch (variant) {
+          case NUMBERS_COUNT_BYTES -> 20 + records.length;
+          case TEN_NUMBERS_PER_RECORD -> 10 * recordCount;
+          case TEN_NUMBERS_PER_MESSAGE -> 10;
+          case NUMBERS_OMIT_RECORDS ->
+              recordCount - (recordCount > 1 && random.nextInt(10) < 3 ? 1 : 0);
+          default -> format.isSflow() || format == Format.NETFLOW9 ? 1 : recordCount;
+        };
     return switch (format) {
       case IPFIX, IPFIX_COUNTING_ITS_OWN_RECORDS ->
           Wire.buildIpfix(
               second,
               format == Format.IPFIX ? first : sequence,
-              0,
+              domain,
               recordCount == 0 ? Wire.buildIpfixTemplate(256, FIELDS) : buildSet(256, records));
       case NETFLOW5 ->
-          concat(encode(2, 5, recordCount), encode(4, uptimeMs, second, 0, first, 0), records);
+          concat(
+              encode(2, 5, recordCount),
+              encode(4, uptimeMs, second, 0, first, (long) domain << 16),
+              records);
       case NETFLOW9 ->
           concat(
               encode(2, 9, Math.max(1, recordCount)),
-              encode(4, uptimeMs, second, first, 0),
+              encode(4, uptimeMs, second, first, domain),
               recordCount == 0 ? Wire.buildNetflow9Template(256, FIELDS) : buildSet(256, records));
       case SFLOW, SFLOW_WITH_SHARED_DROPS ->
-          concat(encode(4, 5, 1, sourceAddress, 0, sequence, uptimeMs, recordCount), records);
+          concat(encode(4, 5, 1, sourceAddress, domain, sequence, uptimeMs, recordCount), records);
     };
   }
 
@@ -109,13 +154,20 @@ final class WireExporter {
 
   /** Returns the data source of the sample. */
   private int takeSample() {
-    int port = random.nextInt(portCount);
+    return takeSample(
+        variant == Variant.BURSTY_PORTS && random.nextInt(50) > 0
+            ? busyPort
+            : random.nextInt(portCount));
+  }
+
+  private int takeSample(int port) {
     samplePools[port] += random.nextInt(1, 2 * SAMPLING_INTERVAL);
     return port;
   }
 
-  private byte[] encodeSample() {
-    int port = takeSample();
+  private byte[] encodeSample(int domain) {
+    // Each sub-agent has its own data sources.
+    int port = variant == Variant.SHARED_COUNTER ? takeSample(domain) : takeSample();
     int drops = format == Format.SFLOW ? dropCounts[port] : totalDropCount;
     byte[] frame =
         buildEthernet(

@@ -11,8 +11,11 @@ final class SampleGaps {
   /** With fewer samples for each source, only sources that recur early by chance are measured. */
   private static final int MIN_SAMPLES_PER_SOURCE = 4;
 
-  /** Of the latest interval in {@link Source#meanInterval}. */
-  private static final float INTERVAL_WEIGHT = 1 / 16f;
+  /** A jumbo frame holds no more samples with a packet header. */
+  private static final int MAX_SAMPLES_PER_DATAGRAM = 64;
+
+  /** The samples that even a source with a small share can have in a gap. */
+  private static final int MAX_CHANCE_SAMPLE_COUNT = 8;
 
   private boolean hasDatagram;
   private int latestSequence;
@@ -20,7 +23,6 @@ final class SampleGaps {
   private int restartCount;
   private int missedDatagramCount;
   private int sampleCount;
-  private int sourceCount;
 
   /** The samples that the sources since the last restart still need. */
   private int remainingWarmupSamples;
@@ -44,7 +46,6 @@ final class SampleGaps {
     isInOrder = hasRestarted || step > 0;
     if (isInOrder) {
       restartCount += hasRestarted ? 1 : 0;
-      sourceCount = hasRestarted ? 0 : sourceCount;
       missedDatagramCount += hasRestarted ? 0 : step - 1;
       latestSequence = sequence;
       latestUptimeMs = uptimeMs;
@@ -62,28 +63,34 @@ final class SampleGaps {
     int step = sequence - source.counters.sequence();
     int missedCount = missedDatagramCount - source.missedDatagramCount;
     if (source.restartCount == restartCount) {
-      float meanInterval = source.meanInterval > 0 ? source.meanInterval : sourceCount;
       if (step <= 0 || (missedCount == 0 && step > 1)) {
         // The numbers are constant, shared among the sources, or include dropped samples.
         remainingProbationSamples = PROBATION_SAMPLE_COUNT;
       } else if (remainingProbationSamples > 0) {
         remainingProbationSamples -= missedCount == 0 ? 1 : 0;
       } else if (missedCount > 0 && remainingWarmupSamples == 0) {
-        gapSamples += step - 1;
-        gapDatagrams += missedCount / (double) meanInterval;
-      }
-      if (remainingWarmupSamples == 0) {
-        int interval = Math.max(1, sampleCount - source.agentSampleCount);
-        source.meanInterval = meanInterval + INTERVAL_WEIGHT * (interval - meanInterval);
+        addGap(step - 1, missedCount, Math.max(1, sampleCount - source.agentSampleCount));
       }
     } else {
-      source.meanInterval = 0;
-      sourceCount++;
       remainingWarmupSamples += MIN_SAMPLES_PER_SOURCE;
     }
     source.restartCount = restartCount;
     source.missedDatagramCount = missedDatagramCount;
     source.agentSampleCount = sampleCount;
+  }
+
+  /**
+   * @param interval the agent's samples since the source's previous one. A source's share changes
+   *     with its traffic, so it is taken from this interval alone
+   */
+  private void addGap(int skippedCount, int missedCount, int interval) {
+    double datagramCount = missedCount / (double) interval;
+    // A source whose burst began or ended within the gap had a larger share there, which is
+    // unknown.
+    if (skippedCount <= MAX_CHANCE_SAMPLE_COUNT + MAX_SAMPLES_PER_DATAGRAM * datagramCount) {
+      gapSamples += skippedCount;
+      gapDatagrams += datagramCount;
+    }
   }
 
   /** In a new datagram, a repeated number shows that the numbers do not count samples. */

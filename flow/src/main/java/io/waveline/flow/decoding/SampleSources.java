@@ -30,9 +30,6 @@ final class SampleSources {
     int restartCount;
     int missedDatagramCount;
     int agentSampleCount;
-
-    /** The agent's samples for each one of this source; 0 if unknown. */
-    float meanInterval;
   }
 
   /** One sub-agent. */

@@ -133,7 +133,7 @@ final class Sflow5Decoder {
           datagram.getSourceAddress(),
           "a sampled header is missing, truncated or of an unsupported protocol, so its load cannot be traced; sample at least 128 bytes of Ethernet frames");
     }
-    writer.setSampleGap(agent.gaps.getGap());
+    writer.addSampleGap(agent.gaps.getGap());
     return writer.finish(
         FlowMessageWriter.hashPayload(data, datagram.offset, datagram.length),
         1,

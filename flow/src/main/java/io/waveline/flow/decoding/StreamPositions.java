@@ -21,7 +21,10 @@ final class StreamPositions {
   /** Export times have whole seconds. */
   private static final int BOOT_TIME_TOLERANCE_SECONDS = 2;
 
-  /** No template has this id. Its entry marks a stream whose templates have positions. */
+  /**
+   * No template has this id. Its entry marks a stream whose templates have positions, and has the
+   * export second at which the numbers of one of them last restarted.
+   */
   private static final int MARKER_ID = 1;
 
   private static final int MAX_POSITION_COUNT = 4 * SessionTable.MAX_SESSIONS;
@@ -51,12 +54,16 @@ final class StreamPositions {
   boolean detectRestart(
       long streamKey, int templateId, int sequence, long exportSecond, long uptimeMs) {
     if (!restoredStreams.isEmpty()) {
-      boolean hasSeveralCounters = positions.containsKey(computeCounterKey(streamKey, MARKER_ID));
+      long markerKey = computeCounterKey(streamKey, MARKER_ID);
+      long counterKey = computeCounterKey(streamKey, templateId);
+      boolean hasSeveralCounters = positions.containsKey(markerKey);
+      boolean isOfLatestBoot =
+          getSecond(positions.get(counterKey)) >= getSecond(positions.get(markerKey));
       // The highest number passes any position, so that only the uptime is checked.
       if (contradictsPosition(streamKey, hasSeveralCounters ? -1 : sequence, exportSecond, uptimeMs)
           || (templateId != 0
-              && contradictsPosition(
-                  computeCounterKey(streamKey, templateId), sequence, exportSecond, 0))) {
+              && isOfLatestBoot
+              && contradictsPosition(counterKey, sequence, exportSecond, 0))) {
         restartedStreams.add(streamKey);
       }
     }
@@ -68,7 +75,7 @@ final class StreamPositions {
       return false;
     }
     long position = positions.get(key);
-    long elapsedSeconds = exportSecond - (position >>> Integer.SIZE);
+    long elapsedSeconds = exportSecond - getSecond(position);
     if (elapsedSeconds <= 0 && elapsedSeconds >= -REORDER_PERIOD_SECONDS) {
       return false;
     }
@@ -89,11 +96,15 @@ final class StreamPositions {
     long previous = positions.put(streamKey, position);
     long markerKey = computeCounterKey(streamKey, MARKER_ID);
     if (Integer.compareUnsigned(minNextSequence, (int) previous) < 0) {
-      positions.put(markerKey, 0);
+      positions.putIfAbsent(markerKey, 0);
     }
     if (templateId != 0 && positions.containsKey(markerKey)) {
       long counterKey = computeCounterKey(streamKey, templateId);
       previous = positions.put(counterKey, position);
+      if (exportSecond > getSecond(previous)
+          && Integer.compareUnsigned(minNextSequence, (int) previous) < 0) {
+        positions.put(markerKey, exportSecond << Integer.SIZE);
+      }
     }
     // A restarted exporter soon passes a low number, so each doubling is saved at once.
     if (Integer.numberOfLeadingZeros(minNextSequence) < Integer.numberOfLeadingZeros((int) previous)
@@ -101,6 +112,10 @@ final class StreamPositions {
       revision++;
       revisionTimeUs = captureTimeUs;
     }
+  }
+
+  private static long getSecond(long position) {
+    return position >>> Integer.SIZE;
   }
 
   private static long computeCounterKey(long streamKey, int templateId) {
