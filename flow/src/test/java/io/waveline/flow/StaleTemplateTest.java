@@ -91,6 +91,7 @@ class StaleTemplateTest {
     sendIpfix(0, 5001, TEMPLATE, rareTemplate, DATA);
     sendIpfix(0, 5000, DATA);
     sendIpfix(1, 5002, rareData);
+    sendIpfix(20, 5003, DATA);
     sendIpfix(20, 0, TEMPLATE, rareTemplate, DATA);
     restartRelay();
 

@@ -101,8 +101,9 @@ final class StreamPositions {
     if (templateId != 0 && positions.containsKey(markerKey)) {
       long counterKey = computeCounterKey(streamKey, templateId);
       previous = positions.put(counterKey, position);
-      if (exportSecond > getSecond(previous)
-          && Integer.compareUnsigned(minNextSequence, (int) previous) < 0) {
+      if (Integer.compareUnsigned(minNextSequence, (int) previous) < 0
+          && (exportSecond > getSecond(previous)
+              || !SampleSources.isReordered(minNextSequence, (int) previous))) {
         positions.put(markerKey, exportSecond << Integer.SIZE);
       }
     }
