@@ -1,7 +1,7 @@
 # Review of the tests and promises that changed since a712c322
 
 The reviewer is an independent model that wrote none of the changes. It read the removed and changed lines of the tests, planted bugs, scenarios and
-manual, and ran the former inputs of four classes against the new code. A row without a run is from reading. The checker in `tools/checker` is unchanged,
+manual, and ran the former inputs of four classes against the new code. It covers the commits up to fba7d149. A row without a run is from reading. The checker in `tools/checker` is unchanged,
 no seed changed, and no test was deleted.
 
 ## Still weaker
@@ -21,6 +21,7 @@ no seed changed, and no test was deleted.
 | `relay.md` | After a minute of read errors, the relay passes over the rest of a spool file | A newly stated exception to "loses nothing". Before, one error discarded the file |
 | `internals/algorithm.md`, Limits | A failing switch that carries most flows needs about 100 slow flows in one window | The rest of oncall-5, without an expected failure |
 | `internals/export-formats.md` | Two more situations that coverage cannot tell apart | The rest of relay-7 and relay-10. Both were wrong before, too |
+| `limits.md`: sequence numbers that advance by 10 | A new row: such a switch keeps windows incomplete | a712c322 did not count those steps as loss, so this is a cost of fixing relay-8. A test shows that the bytes equal those of a switch that loses nine datagrams in ten |
 
 ## Restored
 
@@ -54,7 +55,7 @@ no seed changed, and no test was deleted.
 | Test | Change | Finding |
 | --- | --- | --- |
 | Planted bug `maintenance-without-fence` | It follows a moved condition | Seeds 1 and 2 catch it |
-| `FlowMessageTest`, `GoldenDigestTest` | The first unknown version is 8; a digest for version 12 | The former digests remain |
+| `FlowMessageTest`, `GoldenDigestTest` | A digest for version 12; a change of the first unknown version that was reverted | The former digests remain |
 | `IntervalCheckTest`, `PortCountersTest`, `PortLoadTest`, `ForwardedErrorsTest`, `SignaturePolicyTest`, `DrainVerifierTest`, `TestLink` | New arguments and columns | The former cases keep their values. `ForwardedErrorsTest` has the tag `integration` |
 | `FeedCommandTest`, `FeedDeliveryTest`, `RouteFeedUploaderTest`, `ConnectKafkaCommandTest`, `ForwarderTest`, `LiveDerivationTest`, `ArchitectureTest` and the shared fixtures | Helpers were extracted or made public | The same assertions |
 
