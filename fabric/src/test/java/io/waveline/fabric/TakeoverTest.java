@@ -13,6 +13,7 @@ import io.waveline.fabric.routes.RouteValidator;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +86,52 @@ final class TakeoverTest {
     assertThat(isUnknownAt(13_000)).as("t1 is unknown").isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void standbyResetsUnstatedSwitchesUnlessItsInputBeginsWithAWatermark(boolean isResumed)
+      throws IOException {
+    takeOver(false, formatSnapshot(1_000), 10_000);
+    CompactedFeed standby = new CompactedFeed(/* replacesTables= */ false);
+    if (isResumed) {
+      standby.addBatch(parseLines("", 5_000));
+    }
+    standby.addBatch(parseLines(formatEmptySnapshot(6_000, "s1"), 13_000));
+    standby.recordStandby();
+
+    RouteBatch takeover = standby.createTakeover(10_000);
+    history.apply(takeover.expandRegions(_ -> List.of("t1", "s1")));
+
+    assertThat(isUnknownAt(13_000)).isEqualTo(!isResumed);
+  }
+
+  @Test
+  void outageIsUnknownAlthoughAChangePrecedesTheNextSnapshot() throws IOException {
+    takeOver(false, formatSnapshot(1_000), 10_000);
+
+    takeOver(false, formatRoute(49_900, "0.0.0.0/0", 12) + formatSnapshot(50_000), 60_000);
+
+    assertThat(LongStream.of(10_000, 10_001, 49_999, 50_000).mapToObj(this::isUnknownAt))
+        .containsExactly(false, true, true, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "west"})
+  void unknownLineInterruptsOnlyTheSnapshotsOfItsRegion(String region) throws IOException {
+    String[] snapshot = formatSnapshot(9_000).split("(?<=\n)", 2);
+    String lines =
+        formatSnapshot(1_000)
+            + formatLine(8_000, "\"device\":\"t1\",\"unknown\":true")
+            + snapshot[0]
+            + formatLine(7_000, "\"region\":\"" + region + "\",\"unknown\":true")
+            + snapshot[1];
+
+    CompactedFeed feed = takeOver(false, lines, 10_000);
+    feed.addBatch(parseLines("", 60_000));
+    commitBatch(feed.createTakeover(50_000));
+
+    assertThat(List.of(isUnknownAt(10_000), isUnknownAt(60_000))).containsOnly(region.isEmpty());
+  }
+
   @Test
   void fullTablesEndTheUnknownSpanOfTheirRegionAtEveryTakeover() throws IOException {
     takeOver(true, UNKNOWN_REGION + formatTable(1_000), 10_000);
@@ -145,6 +192,11 @@ final class TakeoverTest {
     return formatLine(timeMs, "\"device\":\"t1\",\"snapshot\":\"begin\"")
         + formatTable(timeMs)
         + formatLine(timeMs, "\"device\":\"t1\",\"snapshot\":\"end\"");
+  }
+
+  private static String formatEmptySnapshot(long timeMs, String device) {
+    String fields = "\"device\":\"" + device + "\",\"snapshot\":";
+    return formatLine(timeMs, fields + "\"begin\"") + formatLine(timeMs, fields + "\"end\"");
   }
 
   private static String formatTable(long timeMs) {

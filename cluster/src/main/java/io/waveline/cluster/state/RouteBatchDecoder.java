@@ -4,6 +4,7 @@ import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RegionSet;
+import io.waveline.fabric.routes.RegionScope;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
@@ -36,6 +37,8 @@ final class RouteBatchDecoder {
 
   private static final long MARK_BYTES = 192;
 
+  private static final int MIN_VERSION_WITH_TABLE_STATEMENTS = 12;
+
   /**
    * A valid batch without marks of regions.
    *
@@ -56,6 +59,9 @@ final class RouteBatchDecoder {
 
   /** See {@link RouteSubmission#toleratesInventoryMismatch}. */
   private final boolean toleratesMismatch;
+
+  /** True while an analyzer may lack the marks and rules of batch format version 4. */
+  private final boolean requiresVersion3;
 
   private final BitSet mismatchedRows = new BitSet();
 
@@ -85,6 +91,7 @@ final class RouteBatchDecoder {
     this.onDecoded = onDecoded;
     this.onRejected = onRejected;
     toleratesMismatch = submission.toleratesInventoryMismatch(state);
+    requiresVersion3 = state.getActiveAnalysisVersion() < MIN_VERSION_WITH_TABLE_STATEMENTS;
     retainedFromMs =
         state.hasTopology() ? state.getRetainedTopologies().firstKey() : Long.MAX_VALUE;
     if (state.hasTopology()) {
@@ -155,7 +162,9 @@ final class RouteBatchDecoder {
     currentValidator = currentValidator == null ? validator : currentValidator;
     for (Map.Entry<String, Set<String>> region : switchesByRegion.entrySet()) {
       for (String name : validator.listSwitches(region.getKey())) {
-        if (isUpcoming || currentValidator.isWritable(name, List.of(region.getKey()))) {
+        if (isUpcoming
+            || currentValidator.isWritable(
+                name, List.of(RegionScope.parse(region.getKey()).region()))) {
           region.getValue().add(name);
         }
       }
@@ -169,7 +178,7 @@ final class RouteBatchDecoder {
     for (int row : foreignRows.stream().toArray()) {
       // Stated times order the last updates of a switch's former feed, but not a takeover's marks.
       RouteUpdate update = batch.getUpdates().get(row);
-      boolean isOrdered = !update.isResetMark() && update.kind() != RouteUpdate.Kind.SWEEP;
+      boolean isOrdered = !update.isResetMark() && !update.kind().endsFirstRoutes();
       if ((isUpcoming || isOrdered)
           && validator.isWritable(update.deviceName(), submission.regions())) {
         foreignRows.clear(row);
@@ -253,7 +262,7 @@ final class RouteBatchDecoder {
   }
 
   private Decoded encodeBatch(RouteBatch submitted, List<String> unknownNames) {
-    RouteBatch batch = submitted.expandMarks(this::listSwitches);
+    RouteBatch batch = submitted.expandMarks(this::listSwitches).convertForLog(requiresVersion3);
     byte[] encoded = submission.stamp() == null ? batch.encodeUnnumbered() : batch.encode();
     if (encoded.length > RouteAdmission.MAX_BATCH_BYTES) {
       throw new InvalidInputException(

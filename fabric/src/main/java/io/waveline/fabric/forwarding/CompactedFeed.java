@@ -24,6 +24,7 @@ public final class CompactedFeed {
   private static final long RECENT_SPAN_MS = 10_000;
 
   private static final long NOT_BEHIND = Long.MIN_VALUE;
+  private static final long NOT_STARTED = Long.MAX_VALUE;
 
   private final @Nullable FullTableMarker tableMarker;
   private final StatedRoutes tables = new StatedRoutes((_, _) -> {});
@@ -46,6 +47,16 @@ public final class CompactedFeed {
 
   private boolean hasSnapshots;
   private boolean hasStoodBy;
+
+  /** Whether the input begins with a watermark or inside a snapshot, and so after its tables. */
+  private boolean isContinuation;
+
+  /** See {@link #recordLostPredecessor}. */
+  private boolean hasLostPredecessor;
+
+  /** The earliest time in the first batch. The input has no change before it. */
+  private long startMs = NOT_STARTED;
+
   private long latestSnapshotMs = Long.MIN_VALUE;
   private long watermarkMs = Long.MIN_VALUE;
 
@@ -64,6 +75,10 @@ public final class CompactedFeed {
 
   /** Records the next batch of the input, and returns what the active writer sends for it. */
   public RouteBatch addBatch(RouteBatch input) {
+    if (startMs == NOT_STARTED) {
+      startMs = Math.min(input.findEarliestTimeMs(), input.getWatermarkMs());
+      isContinuation = input.getUpdateCount() == 0;
+    }
     MarkedBatch marked =
         tableMarker == null ? new MarkedBatch(input, Set.of()) : tableMarker.markTables(input);
     RouteBatch batch = marked.batch();
@@ -102,6 +117,14 @@ public final class CompactedFeed {
     hasStoodBy = true;
   }
 
+  /**
+   * Records that the input began after another writer's, and that the cluster has lost that
+   * writer's state in a restore. The first lines may be changes, so they withdraw no other route.
+   */
+  public void recordLostPredecessor() {
+    hasLostPredecessor = true;
+  }
+
   /** Frees the batches that a cluster with the watermark {@code committedMs} has no use for. */
   public void compactBatches(long committedMs) {
     while (!recentBatches.isEmpty()
@@ -138,10 +161,11 @@ public final class CompactedFeed {
         update -> columns.add(update.withTimeMs(Math.max(fromMs, update.timeMs())));
     awaitedWatermarkMs = watermarkMs > committedMs ? NOT_BEHIND : committedMs;
     if (committedMs != Long.MIN_VALUE && awaitedWatermarkMs == NOT_BEHIND) {
-      if (hasStoodBy && marksAllTables()) {
+      if (hasStoodBy && !isContinuation && marksAllTables()) {
         output.accept(RouteUpdate.createMark(Kind.RESET_FEED, fromMs, ""));
       }
-      long restatedMs = Math.max(fromMs, tablesMs);
+      // An input that starts after fromMs may lack changes, so only its marks determine routes.
+      long restatedMs = startMs > fromMs ? Long.MAX_VALUE : Math.max(fromMs, tablesMs);
       listMarkedNames(regionMarkTimesMs, restatedMs)
           .forEach(name -> output.accept(RouteUpdate.createMark(Kind.RESET_REGION, fromMs, name)));
       listMarkedNames(deviceMarkTimesMs, restatedMs)
@@ -195,6 +219,7 @@ public final class CompactedFeed {
         regionMarkTimesMs.merge(name, isFirstLine ? Long.MIN_VALUE : update.timeMs(), Math::min);
       } else if (update.kind() == Kind.PARTIAL_SNAPSHOT) {
         hasSnapshots = true;
+        isContinuation = true;
       } else {
         boolean isFirst = !tableTimesMs.containsKey(name) && !newTimesMs.containsKey(name);
         deviceMarkTimesMs.merge(name, isFirst ? Long.MIN_VALUE : update.timeMs(), Math::min);
@@ -214,8 +239,11 @@ public final class CompactedFeed {
   /** Returns whether the input has marks, and no device's lines begin with a plain one. */
   private boolean marksAllTables() {
     return !deviceMarkTimesMs.isEmpty()
-        && tableTimesMs.keySet().stream()
-            .allMatch(name -> deviceMarkTimesMs.getOrDefault(name, 0L) == Long.MIN_VALUE);
+        && tableTimesMs.keySet().stream().allMatch(this::beginsWithMark);
+  }
+
+  private boolean beginsWithMark(String deviceName) {
+    return deviceMarkTimesMs.getOrDefault(deviceName, 0L) == Long.MIN_VALUE;
   }
 
   private static Stream<String> listMarkedNames(Map<String, Long> markTimesMs, long throughMs) {
@@ -224,11 +252,15 @@ public final class CompactedFeed {
         .map(Map.Entry::getKey);
   }
 
-  /** If an input marks its tables as snapshots, the first plain lines of a device are changes. */
+  /** The first plain lines of a device may be changes if the input has snapshots or is resumed. */
   private void addSweeps(Map<String, Long> timesMs, Consumer<RouteUpdate> output) {
-    if (!hasSnapshots) {
-      timesMs.forEach(
-          (name, timeMs) -> output.accept(RouteUpdate.createMark(Kind.SWEEP, timeMs, name)));
-    }
+    timesMs.forEach(
+        (name, timeMs) -> {
+          if (!hasSnapshots && !hasLostPredecessor && !isContinuation) {
+            output.accept(RouteUpdate.createMark(Kind.SWEEP, timeMs, name));
+          } else if (!(hasSnapshots && isContinuation) && !beginsWithMark(name)) {
+            output.accept(RouteUpdate.createMark(Kind.FIRST_ROUTES, timeMs, name));
+          }
+        });
   }
 }

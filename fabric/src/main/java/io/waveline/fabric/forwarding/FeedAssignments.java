@@ -134,7 +134,8 @@ final class FeedAssignments {
       }
     }
     for (RouteUpdate table :
-        TableStatements.listTables(batch, switchNames, stated, writerFeedsBySwitch::containsKey)) {
+        TableStatements.listTables(
+            batch, switchNames, stated, writerFeedsBySwitch::get, writerFeeds)) {
       recordStatement(
           table.deviceName(), writerFeeds, Math.max(table.timeMs(), stated.getWatermarkMs() + 1));
     }

@@ -1,5 +1,6 @@
 package io.waveline.fabric.forwarding;
 
+import io.waveline.fabric.routes.RegionScope;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
@@ -70,7 +71,9 @@ final class FullTableMarker {
       RouteUpdate update = updates.get(row);
       String name = update.deviceName();
       if (update.kind() == Kind.UNKNOWN_REGION) {
-        regionUnknownMs = Math.max(regionUnknownMs, update.statedTimeMs());
+        if (RegionScope.parse(name).deviceName() == null) {
+          regionUnknownMs = Math.max(regionUnknownMs, update.statedTimeMs());
+        }
       } else if (update.kind() == Kind.UNKNOWN && !tables.containsKey(name)) {
         unknownTimesMs.merge(name, update.statedTimeMs(), Math::max);
       } else if (update.kind() != Kind.ROUTE) {

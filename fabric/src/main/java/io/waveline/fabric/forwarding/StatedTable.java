@@ -97,6 +97,7 @@ final class StatedTable {
       case PARTIAL_SNAPSHOT -> markUnknown(statedTimeMs - 1);
       case ORDER_VERIFIED -> isOrderVerified |= statedTimeMs == snapshotTimeMs;
       case RESET -> resetEntries();
+      case FIRST_ROUTES -> {}
       case SWEEP -> removeEntries(entry -> entry.statedTimeMs() == STALE_TIME_MS, timeMs, changes);
       case UNKNOWN_REGION, RESET_REGION, RESET_FEED ->
           throw new IllegalArgumentException("a region has no table");

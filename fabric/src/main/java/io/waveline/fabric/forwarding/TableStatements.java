@@ -11,7 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the devices of which a batch states the whole table. */
 final class TableStatements {
@@ -20,32 +21,54 @@ final class TableStatements {
   /**
    * Returns a {@link Kind#SNAPSHOT} mark for each table of {@code deviceNames}, before the batch is
    * applied. Plain lines are a table only if they replace every route in force. Those of a numbered
-   * batch may be the first changes of a resumed input, so they also need a {@link Kind#SWEEP}, and
-   * a former table that plain lines have stated too.
+   * batch may be the changes of a resumed input. They must therefore be the device's first lines,
+   * and replace a plain table: the device's own, or another one of {@code writerFeeds}.
+   *
+   * @param findFormerFeeds returns the feeds of the writer that stated a device last, if any
    */
   static List<RouteUpdate> listTables(
       RouteBatch batch,
       Set<String> deviceNames,
       StatedRoutes stated,
-      Predicate<String> hasFormerTable) {
+      Function<String, @Nullable RegionSet> findFormerFeeds,
+      RegionSet writerFeeds) {
     List<RouteUpdate> tables = new ArrayList<>();
-    Set<String> candidates = new HashSet<>();
-    if (batch.getRequestDigest() != RouteBatch.NO_REQUEST_DIGEST) {
-      candidates.addAll(deviceNames);
+    if (deviceNames.isEmpty()) {
+      return tables;
     }
+    boolean isUnnumbered = batch.getRequestDigest() != RouteBatch.NO_REQUEST_DIGEST;
+    Set<String> candidates = new HashSet<>(isUnnumbered ? deviceNames : Set.of());
     for (RouteUpdate mark : batch.listMarks()) {
       if (mark.kind() == Kind.SNAPSHOT && deviceNames.contains(mark.deviceName())) {
         tables.add(mark);
-      } else if (mark.kind() == Kind.SWEEP && deviceNames.contains(mark.deviceName())) {
-        if (hasFormerTable.test(mark.deviceName())
-            && !stated.getTable(mark.deviceName()).hasSnapshot()) {
-          candidates.add(mark.deviceName());
-        }
+      } else if (mark.kind().endsFirstRoutes()) {
+        candidates.add(mark.deviceName());
       }
     }
+    Map<String, Long> timesMs = findReplacedTables(batch.getColumns(), candidates, stated);
+    boolean beginsWithTables =
+        timesMs.keySet().stream()
+            .anyMatch(
+                name ->
+                    writerFeeds.equals(findFormerFeeds.apply(name))
+                        && stated.getTable(name).hasEntries()
+                        && !stated.getTable(name).hasSnapshot());
+    timesMs.forEach(
+        (name, timeMs) -> {
+          boolean hasPlainTable =
+              findFormerFeeds.apply(name) != null && !stated.getTable(name).hasSnapshot();
+          if (deviceNames.contains(name) && (isUnnumbered || beginsWithTables || hasPlainTable)) {
+            tables.add(RouteUpdate.createMark(Kind.SNAPSHOT, timeMs, name));
+          }
+        });
+    return tables;
+  }
+
+  /** Returns the {@code candidates} of which every route is replaced, and when that is complete. */
+  private static Map<String, Long> findReplacedTables(
+      RouteColumns columns, Set<String> candidates, StatedRoutes stated) {
     Map<String, Set<Prefix>> replacedPrefixes = new HashMap<>();
     Map<String, Long> timesMs = new HashMap<>();
-    RouteColumns columns = batch.getColumns();
     for (int row = 0; row < columns.size(); row++) {
       String name = columns.deviceNames.get(row);
       if (columns.getKind(row) == Kind.ROUTE && candidates.contains(name)) {
@@ -59,14 +82,12 @@ final class TableStatements {
         }
       }
     }
-    timesMs.forEach(
-        (name, timeMs) -> {
-          if (stated
-              .getTable(name)
-              .hasOnlyRoutesOf(replacedPrefixes.getOrDefault(name, Set.of()))) {
-            tables.add(RouteUpdate.createMark(Kind.SNAPSHOT, timeMs, name));
+    replacedPrefixes.forEach(
+        (name, prefixes) -> {
+          if (!stated.getTable(name).hasOnlyRoutesOf(prefixes)) {
+            timesMs.remove(name);
           }
         });
-    return tables;
+    return timesMs;
   }
 }

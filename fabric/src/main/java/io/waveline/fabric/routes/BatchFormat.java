@@ -13,6 +13,8 @@ public record BatchFormat(int version, String scopeName, int scopeSwitchCount) {
    */
   static final BatchFormat CURRENT = new BatchFormat(4, "", 0);
 
+  static final BatchFormat VERSION_3 = new BatchFormat(3, "", 0);
+
   /** Returns whether any route of a moved switch's new feed counts as its whole table. */
   public boolean takesAnyRouteForTable() {
     return version < 4;

@@ -8,14 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the routes of each snapshot back until its end, so that no part of it takes effect. */
 final class OpenSnapshots {
   private final Map<String, List<RouteUpdate>> routesByDevice = new LinkedHashMap<>();
 
-  /** For the snapshots that a region's mark has interrupted, the time of that mark. */
-  private final Map<String, Long> interruptionTimesMs = new HashMap<>();
+  /** For the snapshots that a region's mark has interrupted, the regions of those marks. */
+  private final Map<String, Set<String>> interruptingRegions = new HashMap<>();
 
   /** Null unless the input may begin inside a snapshot; then the devices that have had a bound. */
   private @Nullable Set<String> boundedDevices;
@@ -26,12 +27,13 @@ final class OpenSnapshots {
     boundedDevices = new HashSet<>();
   }
 
-  /**
-   * The regions of the devices are not known here. Each open snapshot is therefore dated before the
-   * mark at {@code statedTimeMs}, so that it does not end that mark's unknown span.
-   */
-  void recordUnknownRegion(long statedTimeMs) {
-    routesByDevice.keySet().forEach(name -> interruptionTimesMs.putIfAbsent(name, statedTimeMs));
+  /** The regions of the devices are not known here, so each open snapshot repeats the mark. */
+  void recordUnknownRegion(String region) {
+    for (String name : routesByDevice.keySet()) {
+      if (interruptingRegions.computeIfAbsent(name, _ -> new TreeSet<>()).add(region)) {
+        countLine();
+      }
+    }
   }
 
   /** Discards an unfinished snapshot of the device. */
@@ -47,7 +49,8 @@ final class OpenSnapshots {
     if (boundedDevices != null) {
       boundedDevices.add(deviceName);
     }
-    interruptionTimesMs.remove(deviceName);
+    Set<String> regions = interruptingRegions.remove(deviceName);
+    routeCount -= regions == null ? 0 : regions.size();
     List<RouteUpdate> routes = routesByDevice.remove(deviceName);
     routeCount -= routes == null ? 0 : routes.size();
   }
@@ -58,14 +61,18 @@ final class OpenSnapshots {
     if (routes == null) {
       return false;
     }
+    countLine();
+    return routes.add(route);
+  }
+
+  private void countLine() {
     if (++routeCount > RouteColumns.MAX_ROW_COUNT) {
       throw new IllegalArgumentException(
           "more than " + RouteColumns.MAX_ROW_COUNT + " routes in snapshots that have no end");
     }
-    return routes.add(route);
   }
 
-  /** Returns {@code mark} and the routes of its snapshot, all with its times. */
+  /** Returns {@code mark}, its snapshot's routes and interruptions, all with its times. */
   List<RouteUpdate> endSnapshot(RouteUpdate mark) {
     List<RouteUpdate> updates = routesByDevice.get(mark.deviceName());
     if (updates == null && boundedDevices != null && boundedDevices.add(mark.deviceName())) {
@@ -78,13 +85,13 @@ final class OpenSnapshots {
       throw new IllegalArgumentException(
           "the snapshot of '" + mark.deviceName() + "' ends, but has no \"begin\" line");
     }
-    long statedTimeMs =
-        Math.min(
-            mark.statedTimeMs(),
-            interruptionTimesMs.getOrDefault(mark.deviceName(), Long.MAX_VALUE) - 1);
+    for (String region : interruptingRegions.getOrDefault(mark.deviceName(), Set.of())) {
+      String markName = new RegionScope(region, mark.deviceName()).formatMarkName();
+      updates.add(RouteUpdate.createMark(RouteUpdate.Kind.UNKNOWN_REGION, 0, markName));
+    }
     abortSnapshot(mark.deviceName());
     updates.addFirst(mark);
-    updates.replaceAll(update -> update.withTimes(mark.timeMs(), statedTimeMs));
+    updates.replaceAll(update -> update.withTimes(mark.timeMs(), mark.statedTimeMs()));
     return updates;
   }
 

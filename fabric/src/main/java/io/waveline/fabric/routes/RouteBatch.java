@@ -86,6 +86,9 @@ public final class RouteBatch {
             ? new BatchFormat(version, reader.readString(), reader.readVarInt())
             : new BatchFormat(
                 version == VERSION && body.getRemaining() > 0 ? body.readVarInt() : version, "", 0);
+    while (format.equals(BatchFormat.CURRENT) && body.getRemaining() > 0) {
+      columns.add(RouteUpdate.createMark(Kind.FIRST_ROUTES, body.readLong(), body.readString()));
+    }
     boolean hasDigest = version >= 3 && reader.getRemaining() > 0;
     return new RouteBatch(
         columns, watermarkMs, hasDigest ? reader.readLong() : NO_REQUEST_DIGEST, format);
@@ -113,14 +116,50 @@ public final class RouteBatch {
     return format;
   }
 
+  /**
+   * Returns the batch to log, in which {@link Kind#UNKNOWN} replaces {@link Kind#PARTIAL_SNAPSHOT}
+   * so that the previous release can decode it. Marks of regions must have been expanded.
+   *
+   * @param requiresVersion3 whether the rules of format version 3 must apply to it
+   */
+  public RouteBatch convertForLog(boolean requiresVersion3) {
+    RouteColumns converted = columns;
+    if (listMarks().stream().anyMatch(mark -> mark.kind() == Kind.PARTIAL_SNAPSHOT)) {
+      converted = new RouteColumns();
+      for (RouteUpdate update : getUpdates()) {
+        converted.add(
+            update.kind() == Kind.PARTIAL_SNAPSHOT
+                ? RouteUpdate.createMark(
+                        Kind.UNKNOWN, update.statedTimeMs() - 1, update.deviceName())
+                    .withTimeMs(update.timeMs())
+                : update);
+      }
+    }
+    return new RouteBatch(
+        converted,
+        watermarkMs,
+        requestDigest,
+        requiresVersion3 ? BatchFormat.VERSION_3 : BatchFormat.CURRENT);
+  }
+
+  /** The {@link Kind#FIRST_ROUTES} marks follow the version, where version 3 ignores them. */
   private BinaryWriter encodeContent() {
     byte[] frame = {};
     if (columns.size() > 0) {
+      List<RouteUpdate> trailingMarks =
+          listMarks().stream().filter(mark -> mark.kind() == Kind.FIRST_ROUTES).toList();
+      RouteColumns rows =
+          trailingMarks.isEmpty()
+              ? columns
+              : filterUpdates(update -> update.kind() != Kind.FIRST_ROUTES).columns;
       BinaryWriter body = new BinaryWriter();
-      columns.writeTo(body);
-      columns.writeStatedTimes(body);
-      columns.writeKinds(body);
-      body.writeVarLong(BatchFormat.CURRENT.version());
+      rows.writeTo(body);
+      rows.writeStatedTimes(body);
+      rows.writeKinds(body);
+      if (!format.equals(BatchFormat.VERSION_3)) {
+        body.writeVarLong(BatchFormat.CURRENT.version());
+        trailingMarks.forEach(mark -> body.writeLong(mark.timeMs()).writeString(mark.deviceName()));
+      }
       frame = Compression.compress(body.toByteArray());
     }
     return new BinaryWriter().writeByte(VERSION).writeLong(watermarkMs).writeBytes(frame);

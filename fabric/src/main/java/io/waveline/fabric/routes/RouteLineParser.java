@@ -235,7 +235,7 @@ final class RouteLineParser {
     if (region == null) {
       throw new IllegalArgumentException("device or region is missing");
     }
-    snapshots.recordUnknownRegion(statedTimeMs);
+    snapshots.recordUnknownRegion(region);
     return createMark(Kind.UNKNOWN_REGION, region);
   }
 

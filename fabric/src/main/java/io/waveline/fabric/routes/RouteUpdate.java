@@ -28,7 +28,7 @@ public record RouteUpdate(
     SNAPSHOT,
     /** The device's routes are unknown until its next snapshot. */
     UNKNOWN,
-    /** Stands for an {@link #UNKNOWN} mark of each switch in the region {@code deviceName}. */
+    /** Stands for an {@link #UNKNOWN} mark of each switch in a {@link RegionScope}. */
     UNKNOWN_REGION,
     /**
      * Another history of the device begins, so the stated times so far and the pending updates are
@@ -47,7 +47,17 @@ public record RouteUpdate(
      * The end of a snapshot whose beginning a resumed input lacks. It makes the device unknown,
      * unless that snapshot has been stated before.
      */
-    PARTIAL_SNAPSHOT;
+    PARTIAL_SNAPSHOT,
+    /**
+     * Replaces a {@link #SWEEP} if the device's first plain lines may be changes. It withdraws
+     * nothing.
+     */
+    FIRST_ROUTES;
+
+    /** Returns whether this mark follows the first plain lines of a device in a writer's input. */
+    public boolean endsFirstRoutes() {
+      return this == SWEEP || this == FIRST_ROUTES;
+    }
 
     /** Such marks are replaced with those of switches before a batch is logged or applied. */
     public boolean isRegional() {

@@ -44,7 +44,7 @@ public final class RouteValidator {
       return Optional.empty();
     }
     if (update.kind() == RouteUpdate.Kind.UNKNOWN_REGION) {
-      return listSwitches(name).isEmpty()
+      return RegionScope.parse(name).deviceName() == null && listSwitches(name).isEmpty()
           ? Optional.of(
               new Mismatch(Defect.UNKNOWN_REGION, name, "no switch has region '" + name + "'"))
           : Optional.empty();
@@ -107,11 +107,16 @@ public final class RouteValidator {
     return device == Topology.NONE || routeFeeds.contains(topology.getDevice(device).routeFeed());
   }
 
-  /** Returns the switches of a route feed, which has the name of a region by default. */
-  public List<String> listSwitches(String region) {
+  /**
+   * Returns the switches of a route feed, which has the name of a region by default. {@code
+   * markName} is that name, or a {@link RegionScope}.
+   */
+  public List<String> listSwitches(String markName) {
+    RegionScope scope = RegionScope.parse(markName);
     return IntStream.range(0, topology.getSwitchCount())
-        .filter(device -> topology.getDevice(device).routeFeed().equals(region))
+        .filter(device -> topology.getDevice(device).routeFeed().equals(scope.region()))
         .mapToObj(topology::getDeviceName)
+        .filter(name -> scope.deviceName() == null || name.equals(scope.deviceName()))
         .toList();
   }
 

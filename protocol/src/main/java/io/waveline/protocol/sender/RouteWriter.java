@@ -43,6 +43,9 @@ final class RouteWriter {
   private long silenceMs;
   private boolean hasLoggedStandby;
 
+  /** Whether the cluster had a writer at the first status; null before that status. */
+  private @Nullable Boolean hasPredecessor;
+
   RouteWriter(String writerId, RouteFeedOptions options) {
     this.writerId = writerId;
     isLive = options.timing() == RouteFeedOptions.Timing.LIVE;
@@ -85,11 +88,16 @@ final class RouteWriter {
     long knownCommittedMs = committedMs;
     long watermarkMs = inputWatermarkMs;
     boolean isLiveStandby = isLive && hasLoggedStandby && !hasInputEnded;
+    boolean hasLostPredecessor =
+        Boolean.TRUE.equals(hasPredecessor) && status != null && status.sequence() == 0;
     return new Request(
         stamp,
         () -> {
           if (isLiveStandby && stamp.isTakeover()) {
             feed.recordStandby();
+          }
+          if (hasLostPredecessor) {
+            feed.recordLostPredecessor();
           }
           List<RouteBatch> recorded = batches.stream().map(feed::addBatch).toList();
           feed.compactBatches(knownCommittedMs);
@@ -114,6 +122,9 @@ final class RouteWriter {
 
   /** Records that the latest request was not committed. {@code nowMs} is monotonic. */
   void recordStatus(WriterStatus newStatus, long nowMs) {
+    if (hasPredecessor == null) {
+      hasPredecessor = newStatus.sequence() != 0;
+    }
     if (status == null
         || newStatus.epoch() != status.epoch()
         || newStatus.sequence() != status.sequence()) {

@@ -1,0 +1,18 @@
+# feeds-4: A resumed standby made all other switches unknown
+
+**Found** by an independent model testing route feeds.
+
+**Symptom.** A second `routes send` resumed the log at a watermark, read one snapshot, and took over. Every other switch stayed unknown.
+
+**Cause.** An input in which every device began with a mark counted as an independent feed that had not reached the other switches.
+
+**Fix.** An input that begins with a watermark, or inside a snapshot, continues an earlier one. Its takeover resets only the switches that
+it marks.
+
+**Equal inputs.** A log that is resumed exactly at a `begin` line equals an independent standby that has reached only that switch. The other
+switches are then unknown. An independent standby that prints a watermark before any table or `unknown` line equals a resumed log. That
+watermark asserts that no change is missing, so it is believed.
+
+**Test.** `TakeoverTest.standbyResetsUnstatedSwitchesUnlessItsInputBeginsWithAWatermark`.
+
+**Cost.** A standby that connects slowly needs the `unknown` line for its region.
