@@ -13,7 +13,7 @@ That rule alone failed for a capture that is replayed at 20 or 1,000 times its r
 stray old datagrams have different delays now counts nothing by its token.
 
 **What remains.** A copy counts if it arrives within seconds of when the new boot reaches its number and uptime, or continues a new boot that has just fallen
-silent. It then equals a new datagram in everything but its hash, and [a bounded state cannot keep all hashes](sflow-double-counts.md). For the same reason, the
+silent ([export-6](export-6-replay-becomes-successor.md) narrowed both cases). It then equals a new datagram in everything but its hash, and [a bounded state cannot keep all hashes](sflow-double-counts.md). For the same reason, the
 lost test `countsARestartedAgentAtOnceIfItsNumbersAreADayOld` cannot return: its ten datagrams equal, except in their hashes, the copies that
 `countsNoIsolatedCopyThatTheNetworkDelaysByMoreThanTheUptime` must refuse.
 

@@ -89,7 +89,8 @@ final class AgentLeases {
 
   /**
    * Returns whether old datagrams arrive faster than they were sent, as from a capture. Some of
-   * them then pass the numbers and uptimes that a successor has reached.
+   * them then pass the numbers and uptimes that a successor has reached. The successor's own
+   * datagrams are no strays, however far its numbers advance within the window.
    */
   private boolean hasReplay(List<SflowDatagram> datagrams) {
     if (leases.stream().noneMatch(lease -> lease.isReused)) {
@@ -97,6 +98,10 @@ final class AgentLeases {
     }
     List<SflowDatagram> strays =
         datagrams.stream()
+            .filter(
+                datagram ->
+                    leases.stream()
+                        .noneMatch(lease -> lease.isSuccessor && lease.canReach(datagram)))
             .filter(datagram -> classifyDatagram(datagram, true) == Novelty.NEW)
             .filter(
                 datagram -> classifyDatagram(datagram, continuesSuccessor(datagram)) != Novelty.NEW)
@@ -130,6 +135,7 @@ final class AgentLeases {
     boolean continuesSuccessor = continuesSuccessor(datagram);
     Novelty novelty = classifyDatagram(datagram, continuesSuccessor && !isReplay);
     if (novelty != Novelty.NEW) {
+      recordUncountedDatagram(datagram);
       return novelty;
     }
     SflowLease lease = findRenewedLease(datagram);
@@ -141,6 +147,14 @@ final class AgentLeases {
     recordReuse(lease, datagram.getSequence());
     lease.addDatagram(datagram);
     return Novelty.NEW;
+  }
+
+  private void recordUncountedDatagram(SflowDatagram datagram) {
+    boolean isEarlierCopy =
+        leases.stream()
+            .anyMatch(
+                lease -> lease.isReused && lease.counted.hasFingerprint(datagram.fingerprint()));
+    leases.forEach(lease -> lease.recordUncountedDatagram(datagram, isEarlierCopy));
   }
 
   private boolean continuesSuccessor(SflowDatagram datagram) {

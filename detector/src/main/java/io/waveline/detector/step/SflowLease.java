@@ -31,6 +31,7 @@ final class SflowLease {
   // The bits of the flags in the encoding.
   private static final int REUSED = 1;
   private static final int SUCCESSOR = 2;
+  private static final int CONFLICT = 4;
 
   final CountedSet counted;
 
@@ -39,6 +40,12 @@ final class SflowLease {
 
   /** Whether this series is known to repeat the numbers of another one. */
   boolean isSuccessor;
+
+  /**
+   * Whether a hash has shown a datagram of another series since {@link #head} last advanced. A
+   * datagram after a gap in numbers or in time can then belong to that series.
+   */
+  private boolean hasConflict;
 
   /** How many hashes {@link AgentLeases#limitSize} retains by their age. It is not stored. */
   int agedCount;
@@ -76,25 +83,51 @@ final class SflowLease {
   /**
    * Returns whether {@code datagram} has the number and the uptime that this series has reached, by
    * the series' clock or by that of a receiver that takes over. A delayed copy of another series
-   * has those only by chance.
+   * has those only by chance. A takeover explains a late capture time, but not a late token, which
+   * does not depend on the receiver's clock.
    */
   boolean isContinuedBy(SflowDatagram datagram) {
     long ageMs = Math.abs(datagram.captureMs() - first.captureMs());
+    long gap = datagram.getSequence() - head.getSequence();
+    if (hasConflict && gap > MAX_SEQUENCE_JITTER) {
+      return false;
+    }
     if (isRenewedBy(datagram)) {
       // Otherwise, copies that are sent again at a high rate would move the head step by step.
       return measureDelayChangeMs(first, datagram) <= MAX_CLOCK_STEP_MS + ageMs / MAX_DRIFT_DIVISOR;
     }
-    long gap = datagram.getSequence() - head.getSequence();
     long meanIntervalMs =
         (head.captureMs() - first.captureMs())
             / Math.max(1, head.getSequence() - first.getSequence());
     int uptimeStepMs = (int) (datagram.uptimeMs() - head.uptimeMs());
     return !isReused
+        && !hasConflict
+        && datagram.tokenMs() <= head.captureMs() + uptimeStepMs
         && gap > 0
         && gap <= MAX_SEQUENCE_JITTER
         && uptimeStepMs >= 0
         && uptimeStepMs <= MAX_DELAY_JITTER_MS + meanIntervalMs
         && datagram.captureMs() - head.captureMs() - uptimeStepMs > MAX_DELAY_JITTER_MS;
+  }
+
+  /** Returns whether {@code datagram} can follow the head once those between them have counted. */
+  boolean canReach(SflowDatagram datagram) {
+    return datagram.getSequence() > head.getSequence() && haveEqualDelays(head, datagram);
+  }
+
+  /**
+   * Records what {@code datagram}, which does not count, shows of another series. If that series
+   * fits this one, only hashes tell them apart, so this one is no successor until the next
+   * differing hash.
+   *
+   * @param isEarlierCopy whether a reused lease has the fingerprint of {@code datagram}
+   */
+  void recordUncountedDatagram(SflowDatagram datagram, boolean isEarlierCopy) {
+    boolean hasHash = counted.hasHashOf(datagram.getSequence());
+    if ((hasHash || isEarlierCopy) && !counted.hasFingerprint(datagram.fingerprint())) {
+      hasConflict = true;
+      isSuccessor &= !fitsSeries(datagram);
+    }
   }
 
   /**
@@ -163,7 +196,10 @@ final class SflowLease {
 
   void addDatagram(SflowDatagram datagram) {
     counted.addDatagram(datagram);
-    head = datagram.getSequence() >= head.getSequence() ? datagram : head;
+    if (datagram.getSequence() >= head.getSequence()) {
+      head = datagram;
+      hasConflict = false;
+    }
     endMs = datagram.getWindowEndMs();
   }
 
@@ -175,7 +211,10 @@ final class SflowLease {
   void writeTo(BinaryWriter writer) {
     SflowDatagram.writeAll(List.of(first, head), writer);
     counted.writeTo(writer);
-    writer.writeVarLong(endMs).writeByte((isReused ? REUSED : 0) | (isSuccessor ? SUCCESSOR : 0));
+    writer
+        .writeVarLong(endMs)
+        .writeByte(
+            (isReused ? REUSED : 0) | (isSuccessor ? SUCCESSOR : 0) | (hasConflict ? CONFLICT : 0));
   }
 
   static SflowLease readFrom(BinaryReader reader) {
@@ -186,6 +225,7 @@ final class SflowLease {
     int flags = reader.readByte();
     lease.isReused = (flags & REUSED) != 0;
     lease.isSuccessor = (flags & SUCCESSOR) != 0;
+    lease.hasConflict = (flags & CONFLICT) != 0;
     return lease;
   }
 }
