@@ -37,7 +37,7 @@ class GoldenDigestTest {
           11,
           "60f71cdde644f8d7176198425ee20783",
           12,
-          "138a51353db37b47401cea581c09ed84");
+          "20ceb94dde517e572ba89695622dbac5");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
