@@ -13,8 +13,13 @@ have an expected sum of 1, whatever the ports did before.
 That alone overstated the loss in 7 of 350 bursty scenarios. A port whose burst begins or ends inside a long gap states many samples with almost no weight. A port
 whose gap implies more samples than a datagram can hold is therefore not measured.
 
-Never going below the mean size of the delivered datagrams was considered. It would make windows incomplete where only small datagrams are lost.
+When loss begins, the ports that recur first have high weights, and one window had 0.958 at a true 0.90. The size of the delivered datagrams is therefore a lower
+bound, unless the whole window's lost datagrams measure under half of it. Even then it holds for the datagrams that are not yet measured. An unconditional bound
+would make windows incomplete where only small datagrams are lost. A share from the last four intervals was tried, and had more wrong windows.
+
+**What remains.** One of 300 scenarios with bursty ports had a complete window below a true 0.93, and so had one of 300 in which half of the datagrams are lost from a
+window's last second on. The size of the delivered datagrams alone gets both right. `statusIsRightWhenFewPortsRecurAfterSflowLossBegins` is expected to fail.
 
 **Test.** `TrueCoverageTest.statusIsRightInARandomScenarioWithBurstyPorts`. Before the fix, 9 of its 60 seeds failed.
 
-**Cost.** The size of one gap is noisier than with a moving mean.
+**Cost.** In 2 of 600 random scenarios, a relay pair that lost only small datagrams had incomplete windows at a true 0.98.

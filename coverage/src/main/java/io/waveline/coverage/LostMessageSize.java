@@ -18,6 +18,12 @@ record LostMessageSize(double meanSize, double sizeFactor) {
   /** The weight of a {@link #sizeFactor} of 1. */
   private static final int PRIOR_SAMPLE_COUNT = 20;
 
+  /**
+   * Sample gaps can understate the size, above all when loss begins. So they reduce it only if the
+   * window's {@link #sizeFactor} is below this, and only for the datagrams that they measure.
+   */
+  private static final double MAX_REDUCING_FACTOR = 0.5;
+
   static LostMessageSize estimate(List<StreamTally> tallies) {
     double recordCount = 1;
     double messageCount = 1;
@@ -49,7 +55,9 @@ record LostMessageSize(double meanSize, double sizeFactor) {
     }
     // A data source shows its part of a gap only with its next sample.
     double unmeasuredCount = Math.max(0, lostCount - tally.getGapDatagrams());
-    return ((double) tally.gapSampleCount + unmeasuredCount * sizeFactor * size)
-        / (tally.getGapDatagrams() + unmeasuredCount);
+    double lostSize =
+        ((double) tally.gapSampleCount + unmeasuredCount * Math.max(1, sizeFactor) * size)
+            / (tally.getGapDatagrams() + unmeasuredCount);
+    return sizeFactor < MAX_REDUCING_FACTOR ? lostSize : Math.max(size, lostSize);
   }
 }

@@ -3,6 +3,7 @@ package io.waveline.detector.step;
 import static io.waveline.window.StarFabric.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.offline.WindowAnalyzer;
 import io.waveline.detector.step.WireExporter.Format;
 import io.waveline.detector.step.WireExporter.Variant;
@@ -219,17 +220,45 @@ class TrueCoverageTest {
     }
   }
 
-  /** Two scenarios that further seeds have found. */
+  /** Scenarios that further seeds have found. */
   @ParameterizedTest
-  @ValueSource(longs = {1_093, 1_646})
+  @ValueSource(longs = {1_093, 1_238, 1_646})
   void statusIsRightInAScenarioThatOnceFailed(long seed) throws MalformedDatagramException {
     statusIsRightInARandomScenario(seed);
   }
 
   /** The datagrams that only one relay missed dilute the measured size of the lost ones. */
   @Test
+  @ExpectedFailure(bug = "relay-7", message = "5: 0.95")
   void statusIsRightWhenBothRelaysBeginToLoseTheFullDatagrams() throws MalformedDatagramException {
-    statusIsRightInARandomScenario(1_238);
+    assertStatusIsRightAtOnset(
+        Loss.FULL_DATAGRAMS, 8, 15_000, 30_000, Delivery.LOSSY_RELAY_PAIR, 2_048);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 2_012, 2_155})
+  void statusIsRightWhenSflowLossBeginsInTheLastSeconds(long seed)
+      throws MalformedDatagramException {
+    assertStatusIsRightAtOnset(
+        Loss.ALTERNATE, EXPORTER_COUNT, 28_600, 29_300, Delivery.ONE_COPY, seed);
+  }
+
+  /** The ports that recur first after a gap understate the size of the lost datagrams. */
+  @Test
+  @ExpectedFailure(bug = "export-1", message = "5: 0.95")
+  void statusIsRightWhenFewPortsRecurAfterSflowLossBegins() throws MalformedDatagramException {
+    statusIsRightWhenSflowLossBeginsInTheLastSeconds(2_195);
+  }
+
+  /** sFlow agents of 48 ports begin to lose datagrams at a random time in the given range. */
+  private void assertStatusIsRightAtOnset(
+      Loss loss, int impairedCount, long minOnsetMs, long maxOnsetMs, Delivery delivery, long seed)
+      throws MalformedDatagramException {
+    Random random = new Random(new Random(seed).nextLong());
+    long onsetMs = random.nextLong(minOnsetMs, maxOnsetMs);
+    assertStatusIsRight(
+        new Scenario(Format.SFLOW, loss, 0, impairedCount, onsetMs, 48, delivery, Event.NONE),
+        random);
   }
 
   @Test
