@@ -29,3 +29,6 @@ every takeover would end that case, and would refuse up to a quarter of an agent
 
 **Cost.** One bit in a lease's existing flags. After a replay has passed a restarted agent, the agent is refused up to its next retained hash: in the sweep at
 most 5,651 datagrams, against 23,967 before. Single cases refuse more than before, such as 1,728 against 500 at 20 times the rate.
+
+On a live node, both reported cases and the control now count exactly what was sent, in one run each. Refused copies count as missing records, so coverage is
+0.5 while a replay at the live rate lasts. A network gap of 4 s after the reboot still costs 600 further refused records, as it did before this fix.
