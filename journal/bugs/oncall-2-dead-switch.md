@@ -8,6 +8,6 @@ Found by an independent model testing the FRR fabric. After the right `switch` a
 
 **What failed.** Of two switches that explain each other, the one with more slow flows was kept at first. A dead switch does not meter its own flows, so its partner won. The higher rate now decides. A switch that only one window had proposed withheld the `link_set` of a real fault in the scenario `mice`, so it takes two.
 
-**Cost.** A milder fault on the paths of a failing switch is named only if a tenth of its slow flows avoid that switch.
+**Cost.** A milder fault on the paths of a failing switch was named only if a tenth of its slow flows avoided that switch. That became [detector-3](detector-3-failing-spine-hides-link-fault.md).
 
 **Tests.** `CoreLinkCausesTest.findsNoFaultInASampleWhoseFlowsOtherCausesExplain`, `SignaturePolicyTest.raisesNoAlarmFromDurationsWithoutASymptom` and `FailingSwitchesTest`.

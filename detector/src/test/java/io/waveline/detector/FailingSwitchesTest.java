@@ -4,10 +4,12 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static io.waveline.detector.TestFabric.HOSTS_PER_RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.window.verdict.Verdict;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,29 @@ class FailingSwitchesTest {
     runWindows(12, addTimeouts(0.15).andThen(flow -> flow.isStalled = flow.crosses(uplink)));
     assertThat(listAdvisories(fabric.verdicts)).contains("SWITCH spine1");
     assertThat(fabric.listAlarmChanges()).containsExactly(uplink + " raised");
+  }
+
+  /** Less than a tenth of the link's slow flows avoid the spine. */
+  @Test
+  void raisesTheAlarmOfAMilderFaultWhileASpineIsLossy() {
+    runWindows(16, HEALTHY);
+    runLossySpineWithMilderFault(flow -> flow.hasHost(7));
+    assertThat(fabric.listAlarmChanges()).containsExactly("host7 raised");
+    assertThat(listAdvisories(fabric.verdicts))
+        .filteredOn(advisory -> advisory.startsWith("SWITCH"))
+        .containsExactly("SWITCH spine1");
+  }
+
+  /** The rack's other uplink leads to the lossy spine, so both of its uplinks are slow. */
+  @Test
+  @ExpectedFailure(bug = "detector-3", message = "alarms for the uplink")
+  void raisesTheAlarmOfAMilderFaultOnTheOnlyUplinkThatAvoidsALossySpine() {
+    String uplink = TestFabric.getUplinkId(2, 0);
+    useTwoSpines();
+    runLossySpineWithMilderFault(flow -> flow.crosses(uplink));
+    assertThat(fabric.listAlarmChanges())
+        .as("alarms for the uplink")
+        .containsExactly(uplink + " raised");
   }
 
   @Test
@@ -109,10 +134,19 @@ class FailingSwitchesTest {
     }
   }
 
+  private void runLossySpineWithMilderFault(Predicate<Flow> crossesFault) {
+    runWindows(8, addTimeouts(0.9));
+    runWindows(FAULT_WINDOW_COUNT, addTimeouts(0.9).andThen(addTimeouts(crossesFault, 0.05)));
+  }
+
   private Consumer<Flow> addTimeouts(double timeoutShare) {
+    return addTimeouts(flow -> crossesSpine(flow, 1), timeoutShare);
+  }
+
+  private Consumer<Flow> addTimeouts(Predicate<Flow> crossesFault, double timeoutShare) {
     return flow ->
         flow.durationMs +=
-            (crossesSpine(flow, 1) && fabric.random.nextDouble() < timeoutShare) ? 200 : 0;
+            (crossesFault.test(flow) && fabric.random.nextDouble() < timeoutShare) ? 200 : 0;
   }
 
   private static boolean crossesSpine(Flow flow, int spine) {

@@ -6,6 +6,7 @@ import static io.waveline.detector.RedundantFabric.delayLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.fabric.EcmpHash;
 import io.waveline.window.Maintenance;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.InputProblem;
@@ -82,6 +83,33 @@ final class RedundantCablesTest {
     fabric.runWindows(12, delayLink("t2-s1-1"));
     assertThat(fabric.listAlarmChanges()).isEmpty();
     assertThat(fabric.listAdvisories()).containsExactly("LINK_SET [t2-s1-0, t2-s1-1]");
+  }
+
+  @Test
+  void namesALossyCableBehindAnOpaqueHash() {
+    assertAlarmBehindOpaqueHash(new RedundantFabric(1));
+  }
+
+  /** The ACKs of the slow flows may cross the other bundle, whose own flows are fast. */
+  @Test
+  @ExpectedFailure(bug = "accuracy-6", message = "alarms for the reported cable")
+  void namesALossyCableIfOnlyAnotherBundleHasUnreportedMembers() {
+    RedundantFabric fabric = new RedundantFabric(1);
+    fabric.unreportedSpine = 1;
+    assertAlarmBehindOpaqueHash(fabric);
+  }
+
+  private static void assertAlarmBehindOpaqueHash(RedundantFabric fabric) {
+    fabric.statedHash = EcmpHash.OPAQUE;
+    fabric
+        .runWindows(HEALTHY_WINDOWS, HEALTHY)
+        .runUntilAlarmChange(
+            flow ->
+                flow.durationMs +=
+                    (flow.crossesLink("t2-s0-1 up") && flow.octets % 2 == 0) ? 200 : 0);
+    assertThat(fabric.listAlarmChanges())
+        .as("alarms for the reported cable")
+        .containsExactly("t2-s0-1 raised");
   }
 
   @ParameterizedTest

@@ -52,6 +52,14 @@ final class RedundantFabric {
   /** Whether records have the ifindex of the member, and not of its LAG. */
   boolean reportsMembers = true;
 
+  /** A spine for whose uplinks records have the ifindex of the LAG in any case, or -1. */
+  int unreportedSpine = -1;
+
+  /**
+   * How the inventory describes the leaves' hashes. An opaque hash has a seed too large to learn.
+   */
+  EcmpHash statedHash = EcmpHash.MURMUR3;
+
   /** Whether the inventory's ifindexes are logical ones, and records also have physical ports. */
   boolean reportsUnlistedPorts;
 
@@ -295,7 +303,8 @@ final class RedundantFabric {
     List<Hop> hops = new ArrayList<>();
     int ingressIfindex = reportIfindex(getHostIfindex(sender, cable));
     if (sender / HOSTS_PER_RACK != receiver / HOSTS_PER_RACK) {
-      int spine = Ecmp.selectMember(Ecmp.computeHash(EcmpHash.MURMUR3, leaf, key), SPINE_COUNT);
+      int seed = statedHash == EcmpHash.OPAQUE ? ~(SPINE_COUNT + leaf) : leaf;
+      int spine = Ecmp.selectMember(Ecmp.computeHash(EcmpHash.MURMUR3, seed, key), SPINE_COUNT);
       lastLeaf =
           getLeaf(receiver, Ecmp.selectMember(Ecmp.computeHash(EcmpHash.MURMUR3, ~spine, key), 2));
       String uplink = "t%d-s%d".formatted(leaf, spine);
@@ -320,7 +329,9 @@ final class RedundantFabric {
   }
 
   private int reportIfindex(int ifindex) {
-    return reportsMembers ? ifindex : getLagIfindex(ifindex);
+    boolean isUnreported =
+        ifindex >= FIRST_UPLINK_IFINDEX && (ifindex - FIRST_UPLINK_IFINDEX) / 2 == unreportedSpine;
+    return (reportsMembers && !isUnreported) ? ifindex : getLagIfindex(ifindex);
   }
 
   private int getLeaf(int host, int cable) {
@@ -341,7 +352,7 @@ final class RedundantFabric {
               "tor",
               "",
               TestFabric.getExporterAddress(leaf),
-              EcmpHash.MURMUR3,
+              statedHash,
               leaf,
               isPacketSampled ? SamplingMode.PACKET : SamplingMode.FLOW,
               isPacketSampled ? 1024 : 1,

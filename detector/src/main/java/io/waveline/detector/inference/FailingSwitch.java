@@ -22,13 +22,16 @@ final class FailingSwitch {
   /** The probability of the switch on a flow's paths from which it explains the flow. */
   private static final double MIN_CROSSING_PROBABILITY = 0.5;
 
-  /** A link is explained if at most this share of its excess outliers avoids the switch. */
+  /** A link is not explained if a larger share of its outliers probably avoids the switch. */
   private static final double MAX_AVOIDING_SHARE = 0.1;
 
   /** The links of one failing switch differ by up to this factor in their outlier rates. */
   private static final double MAX_RATE_RATIO = 1.5;
 
   private static final double MIN_RATE_EVIDENCE = 3;
+
+  /** In nats, for the excess of outliers among the flows that cannot cross the switch. */
+  private static final double MIN_AVOIDING_EVIDENCE = 5;
 
   private final int device;
   private final Observation observation;
@@ -46,11 +49,13 @@ final class FailingSwitch {
 
   /** Returns whether {@code conclusion} rests only on slow flows that this switch accounts for. */
   boolean explainsConclusion(Conclusion conclusion, WindowEvidence evidence) {
-    // Of two switches with the same slow flows, one must keep its advisory.
-    boolean isSlower =
-        conclusion.kind() != Conclusion.Kind.SWITCH
-            || computeRate(device, Topology.NONE) > computeRate(conclusion.device(), Topology.NONE);
-    return isSlower
+    // Of two switches with the same slow flows, one must keep its advisory. One link's outliers
+    // that avoid this switch are no evidence for a second switch.
+    boolean canBeExplained =
+        conclusion.kind() == Conclusion.Kind.SWITCH
+            ? computeRate(device, Topology.NONE) > computeRate(conclusion.device(), Topology.NONE)
+            : computeAvoidingEvidence(evidence) < MIN_AVOIDING_EVIDENCE;
+    return canBeExplained
         && conclusion.measurement().isEmpty()
         && carriesSlowFlows(evidence)
         && !hasHigherRate(evidence.link);
@@ -60,9 +65,9 @@ final class FailingSwitch {
     double crossingCount = 0;
     double avoidingCount = 0;
     for (Member member : evidence.members) {
-      if (member.channel < 2 && member.flow.record.getBand() > Severity.MILD) {
+      if (isDeepDataOutlier(member)) {
         double count = member.weight * evidence.getScale(member);
-        if (isOnPaths(member.flow.record)) {
+        if (computeCrossingProbability(member.flow.record) >= MIN_CROSSING_PROBABILITY) {
           crossingCount += count;
         } else {
           avoidingCount += count;
@@ -78,8 +83,41 @@ final class FailingSwitch {
         && avoidingCount <= expectedCount + MAX_AVOIDING_SHARE * (crossingCount + avoidingCount);
   }
 
+  /**
+   * Returns the evidence in nats that the link's flows that avoid the switch have more outliers
+   * than the null model and other causes explain. They can be a small share of the link's outliers.
+   */
+  private double computeAvoidingEvidence(WindowEvidence evidence) {
+    double[] outlierCounts = new double[Severity.BAND_COUNT];
+    // The counts are not split by path, so only the crossing outliers can be subtracted.
+    double maxFlowCount = countFlows(IntStream.of(evidence.link));
+    for (Member member : evidence.members) {
+      if (isDeepDataOutlier(member)) {
+        double count = member.weight * evidence.getScale(member);
+        if (computeCrossingProbability(member.flow.record) > 0) {
+          maxFlowCount -= count;
+        } else if (!member.isRepeat) {
+          outlierCounts[member.flow.record.getBand()] += count * member.unexplainedShare;
+        }
+      }
+    }
+    double sum = 0;
+    for (int band = Severity.MEDIUM; band < Severity.BAND_COUNT; band++) {
+      double expectedCount =
+          Math.max(1, maxFlowCount) * observation.model().getBandRate(evidence.link, band);
+      sum +=
+          evidence.getEfficiency(band)
+              * FastLog.computeExcessEvidence(outlierCounts[band], expectedCount);
+    }
+    return sum;
+  }
+
+  private static boolean isDeepDataOutlier(Member member) {
+    return member.channel < 2 && member.flow.record.getBand() > Severity.MILD;
+  }
+
   /** The replies of a host with several links have no hop on those links. */
-  private boolean isOnPaths(OutlierFlow record) {
+  private double computeCrossingProbability(OutlierFlow record) {
     double[] probabilities = new double[2];
     for (int index = 0; index < record.hops().length; index++) {
       int hop = record.hops()[index];
@@ -87,9 +125,9 @@ final class FailingSwitch {
         probabilities[(hop >> 1) & 1] += (double) record.weights()[index] / LinkRows.FULL_WEIGHT;
       }
     }
-    return neighbors.get(record.sourceHost())
-        || neighbors.get(record.destinationHost())
-        || 1 - (1 - probabilities[0]) * (1 - probabilities[1]) >= MIN_CROSSING_PROBABILITY;
+    return (neighbors.get(record.sourceHost()) || neighbors.get(record.destinationHost()))
+        ? 1
+        : 1 - (1 - probabilities[0]) * (1 - probabilities[1]);
   }
 
   private boolean hasHigherRate(int link) {
