@@ -3,6 +3,7 @@ package io.waveline.detector.candidate;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.attribution.sample.LinkSample;
+import io.waveline.detector.attribution.sample.Recurrence;
 import io.waveline.detector.lifecycle.OpenAlarm;
 import io.waveline.detector.localization.CandidateView;
 import io.waveline.detector.localization.CauseHistory;
@@ -257,6 +258,11 @@ public final class Candidate implements CandidateView {
 
   void addFrozenWindow() {
     frozenWindowCount++;
+  }
+
+  /** See {@link Recurrence#isInRecurringGap}. Returns false without a sample. */
+  public boolean isInRecurringGap(long timeMs) {
+    return sample != null && Recurrence.isInRecurringGap(sample.listFlows(), timeMs);
   }
 
   LinkSample getOrCreateSample() {

@@ -138,7 +138,8 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
                     .orElseGet(() -> isSuspectedQueue(candidate, direction)));
     if (conclusion.symptom() == Symptom.FLAPPING) {
       // A port that goes down for good, after the outages, is that of a host that was powered off.
-      if (watchlist.switches.hasFlappingPort(candidate.getLink(), observation)) {
+      if (watchlist.switches.hasFlappingPort(
+          candidate.getLink(), candidate::isInRecurringGap, observation)) {
         return PortState.DOWN;
       }
       state = state == PortState.DOWN ? PortState.UNKNOWN : state;

@@ -304,7 +304,8 @@ final class SwitchAttribution {
       return Optional.empty();
     }
     if (assessment.hasObjection(Category.PAUSED_HOST)
-        && switches.hasFlappingPort(candidate.getLink(), observation)) {
+        && switches.hasFlappingPort(
+            candidate.getLink(), candidate::isInRecurringGap, observation)) {
       return Optional.of(
           replaceCause(
               Kind.LINK_FAULT,

@@ -100,7 +100,7 @@ public final class CableComparison {
           (float)
               (observation.counts().getExposure(link, direction, Severity.STALLED)
                   * observation.model().getRate(link, direction, Severity.STALLED));
-      addMissingRecords(direction, weight, observation);
+      addMissingRecords(direction, weight, testedCount > 0, observation);
     }
   }
 
@@ -212,7 +212,12 @@ public final class CableComparison {
     return List.of(expectedCounts, missingCounts, stallCounts, expectedStallCounts);
   }
 
-  private void addMissingRecords(int direction, double weight, Observation observation) {
+  /**
+   * @param hasKnownMembers whether any record of {@code direction} names its member. Otherwise all
+   *     members have equal shares of the counted flows, and only their baselines differ
+   */
+  private void addMissingRecords(
+      int direction, double weight, boolean hasKnownMembers, Observation observation) {
     double[] counts =
         Arrays.stream(sums.links)
             .mapToDouble(
@@ -225,6 +230,9 @@ public final class CableComparison {
                     observation.baselines().getMeanExposure(2 * link + direction, Severity.STALLED))
             .toArray();
     double total = Arrays.stream(counts).reduce(0, Double::sum);
+    if (total > 0 && !hasKnownMembers) {
+      return;
+    }
     double usualTotal = Arrays.stream(usualCounts).reduce(0, Double::sum);
     for (int member = 0; member < counts.length; member++) {
       double siblingRatio = (total - counts[member] + 1) / (usualTotal - usualCounts[member] + 1);

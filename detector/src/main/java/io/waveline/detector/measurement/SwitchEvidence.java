@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -180,21 +181,27 @@ public final class SwitchEvidence {
 
   /**
    * Returns whether {@code link} has over half of its usual flows just after a sample in which its
-   * port was down. A host that is powered off or rebooted takes far longer to send again.
+   * port was down.
+   *
+   * @param isInRecurringGap tests the time of the sample, because the last sample of a single power
+   *     cycle is followed by the usual flows too
    */
-  public boolean hasFlappingPort(int link, Observation observation) {
+  public boolean hasFlappingPort(
+      int link, LongPredicate isInRecurringGap, Observation observation) {
     double balance = 0;
     for (int direction = 0; direction < 2; direction++) {
       balance +=
           2 * observation.counts().getExposure(link, direction, Severity.MILD)
               - observation.baselines().getMeanExposure(2 * link + direction, Severity.MILD);
     }
+    long startMs = observation.context().startMs();
     return balance > 0
         && !describePorts(link, observation.getTopology()).equals(LinkPorts.UNKNOWN)
         && ports
             .listDownTimesMs(link)
-            .map(timeMs -> observation.context().startMs() - timeMs)
-            .anyMatch(ageMs -> ageMs >= Windows.LENGTH_MS && ageMs <= MAX_RESUMPTION_MS);
+            .filter(timeMs -> timeMs >= startMs - MAX_RESUMPTION_MS)
+            .filter(timeMs -> timeMs <= startMs - Windows.LENGTH_MS)
+            .anyMatch(isInRecurringGap);
   }
 
   /** Forgets what raised the closed alarm of {@code link}, so that it raises no other. */

@@ -8,7 +8,9 @@ import io.waveline.window.MaintainedLinks;
 import io.waveline.window.WindowContext;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Finds the records of a chunk that are no evidence for or against any link, because they crossed a
@@ -24,6 +26,8 @@ final class ExcludedFlows {
 
   /** By hop with several possible links. */
   private final Int2LongOpenHashMap exclusionEndsMs = new Int2LongOpenHashMap();
+
+  private final Map<Integer, Boolean> ecmpFlagsByHop = new HashMap<>();
 
   private final BitSet rows = new BitSet();
   private long excludedCount;
@@ -121,7 +125,19 @@ final class ExcludedFlows {
         hop < topology.getDirectedLinkCount()
             ? maintained.getEndMs(hop >> 1)
             : exclusionEndsMs.computeIfAbsent(hop, this::findExclusionEndMs);
-    return endMs != Long.MIN_VALUE && traced.computeEarliestOutageMs(row) < endMs;
+    return endMs != Long.MIN_VALUE
+        && traced.computeEarliestOutageMs(row) < endMs
+        && (traced.computeEarliestEcmpOutageMs(row) < endMs
+            || !ecmpFlagsByHop.computeIfAbsent(hop, this::isEcmpHop));
+  }
+
+  /** Returns whether {@code hop} has possible links beyond the cables of one bundle or host. */
+  private boolean isEcmpHop(int hop) {
+    if (hop < topology.getDirectedLinkCount()) {
+      return false;
+    }
+    int[] directedLinks = traced.tracer.getBundle(hop).directedLinks();
+    return directedLinks.length > topology.listRedundantLinks(directedLinks[0] >> 1).length;
   }
 
   private long findExclusionEndMs(int bundleHop) {

@@ -305,6 +305,16 @@ final class TracedRecords {
     return columns.startUs[row] / 1000 - uncertaintyMs - BACKOFF_MS;
   }
 
+  /**
+   * The same for one link of an ECMP group, which most of the group's records did not cross. Only a
+   * record without a SYN and with the packet gaps of a backoff is taken for such a slice.
+   */
+  long computeEarliestEcmpOutageMs(int row) {
+    return (columns.tcpFlags[row] & RecordTraits.SYN) == 0
+        ? computeEarliestMs(row)
+        : columns.startUs[row] / 1000 - uncertaintyMs;
+  }
+
   /** Returns the directed link by which the record entered its exporter, or NONE. */
   int findIngressCable(int row) {
     return hasCables(row) ? ingressCables[row] : searchIngressCable(row);

@@ -116,4 +116,49 @@ class PlannedWorkTest {
         .anyMatch(change -> change.startsWith("host_or_link"))
         .noneMatch(change -> change.startsWith("alarm"));
   }
+
+  @Test
+  void singlePowerCycleOfAPausingHostRaisesNoAlarm() throws IOException {
+    SimulatedFabric fabric =
+        new SimulatedFabric(directory, "planes: 4", FLOW_SAMPLING + ", port_counters: true");
+    for (String link : List.of("L16", "L30", "L45", "L73")) {
+      fabric.addEvent(link, 60, 120, "repeated_pauses, pause_s: 3, gap_s: 7");
+      fabric.addEvent(
+          link, 121, 141, "host_power_off, detection_s: 60, residual_share: 0.1, boot_s: 1");
+    }
+
+    assertThat(fabric.analyzeRun(170, 1))
+        .anyMatch(change -> change.startsWith("host_or_link"))
+        .noneMatch(change -> change.startsWith("alarm"));
+  }
+
+  @Test
+  void consecutiveMaintenancePeriodsBehindOpaqueHashesHideNoOtherFault() throws IOException {
+    SimulatedFabric fabric =
+        new SimulatedFabric(
+            directory,
+            "planes: 4, opaque_fraction: 1",
+            "records_per_host_second: 6, every_hop: true");
+    for (int index = 0; index < 6; index++) {
+      fabric.addMaintenance("link", "L" + (146 + index), 60 + 15 * index, 75 + 15 * index);
+    }
+    fabric.addEvent("L145", 90, 150, "loss, loss_rate: 0.05, direction: both");
+
+    assertThat(fabric.analyzeRun(150, 1)).contains("alarm L145 raised");
+  }
+
+  @Test
+  void blackholedMemberInMaintenanceDoesNotBlameItsUnreportedSibling() throws IOException {
+    SimulatedFabric fabric =
+        new SimulatedFabric(
+            directory,
+            "planes: 2, cabling: {rack_bundle: 2, core_bundle: 2, reports_members: false}",
+            FLOW_SAMPLING);
+    for (String link : List.of("L100", "L106", "L114")) {
+      fabric.addMaintenance("link", link, 60, 170);
+      fabric.addEvent(link, 90, 170, "blackhole, direction: both, flow_fraction: 1");
+    }
+
+    assertThat(fabric.analyzeRun(170, 7101)).isEmpty();
+  }
 }

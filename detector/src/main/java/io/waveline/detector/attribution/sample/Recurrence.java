@@ -25,11 +25,39 @@ public record Recurrence(double stallEvidence, double silenceEvidence) {
   /** This many records with inexact times can split one gap. */
   private static final int STRAY_FLOW_COUNT = 2;
 
+  /** The gaps of one series differ in duration by at most this factor. */
+  private static final int MAX_GAP_RATIO = 2;
+
   public static Recurrence measureGaps(List<LinkFlow> flows) {
     double silenceEvidence = sumEvidence(findGaps(flows, Stalls::isStartedWithHost));
     return new Recurrence(
         Math.max(silenceEvidence, sumEvidence(findGaps(flows, Stalls::hasSucceeded))),
         silenceEvidence);
+  }
+
+  /**
+   * Returns whether {@code timeMs} is in a gap between successful {@code flows} that is about as
+   * long as another gap. A much longer gap is a separate event, such as a power cycle.
+   */
+  public static boolean isInRecurringGap(List<LinkFlow> flows, long timeMs) {
+    long[] startsMs =
+        flows.stream()
+            .filter(flow -> !Stalls.isContinued(flow) && !Stalls.isStalled(flow))
+            .filter(flow -> Stalls.isStartedWithHost(flow) || Stalls.isAcknowledged(flow))
+            .mapToLong(LinkFlow::startMs)
+            .sorted()
+            .toArray();
+    long gapMs = Long.MAX_VALUE;
+    long maxOtherGapMs = 0;
+    for (int index = 1; index < startsMs.length; index++) {
+      long durationMs = startsMs[index] - startsMs[index - 1];
+      if (startsMs[index - 1] <= timeMs && timeMs < startsMs[index]) {
+        gapMs = durationMs;
+      } else {
+        maxOtherGapMs = Math.max(maxOtherGapMs, durationMs);
+      }
+    }
+    return gapMs <= MAX_GAP_RATIO * maxOtherGapMs;
   }
 
   /** Returns the evidence that a cause shares which stalls flows while the host keeps answering. */
