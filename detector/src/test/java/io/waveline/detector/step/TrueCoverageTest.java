@@ -250,6 +250,18 @@ class TrueCoverageTest {
     statusIsRightWhenSflowLossBeginsInTheLastSeconds(2_195);
   }
 
+  @Test
+  @ExpectedFailure(bug = "relay-7", message = "7: 0.92")
+  void statusIsRightWhenARelayPairLosesOnlySmallDatagrams() throws MalformedDatagramException {
+    statusIsRightInARandomScenario(2_201);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "netflow-burst-restart", message = "11: 0.95")
+  void statusIsRightWhenNetflow9LosesBurstsAfterARestart() throws MalformedDatagramException {
+    statusIsRightInARandomScenario(2_264);
+  }
+
   /** sFlow agents of 48 ports begin to lose datagrams at a random time in the given range. */
   private void assertStatusIsRightAtOnset(
       Loss loss, int impairedCount, long minOnsetMs, long maxOnsetMs, Delivery delivery, long seed)
