@@ -142,6 +142,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [accuracy-1: cables were compared on records that were measured differently](bugs/accuracy-1-unlike-exporters.md)
 - [accuracy-10: a fault on a link under half full was dismissed as congestion](bugs/accuracy-10-half-full-link.md)
 - [accuracy-4, accuracy-5: under packet sampling, a full link raised a `blackhole` alarm](bugs/accuracy-4-full-link-as-blackhole.md)
+- [accuracy-6: unreported members of another bundle withhold a reported cable's alarm](bugs/accuracy-6-cable-tied-with-unreported-bundle.md)
 - [accuracy-7, accuracy-8: with port counters, microbursts raised alarms](bugs/accuracy-7-unmeasured-discards.md)
 - [accuracy-9: with port counters, a slow NIC raised a `latency` alarm](bugs/accuracy-9-slow-stack-with-counters.md)
 - [An added member ended the wait for an absent holder](bugs/added-member-ends-wait-for-fragments.md)
@@ -241,6 +242,10 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A paused derived route feed overtook its events](bugs/derive-pause.md)
 - [A restart of the derived route feed stopped publication for hours](bugs/derive-restart-time.md)
 - [An event of an unknown link ended the derived route feed](bugs/derive-unknown-link.md)
+- [detector-1: a member that dropped everything in its maintenance got its sibling alarmed](bugs/detector-1-blackholed-member-alarms-sibling.md)
+- [detector-2: consecutive maintenance periods hid a fault on another link](bugs/detector-2-consecutive-maintenance-hides-fault.md)
+- [detector-3: a lossy spine's advisory hid a second fault](bugs/detector-3-failing-spine-hides-link-fault.md)
+- [detector-4: one power cycle of a pausing host raised a `flapping` alarm](bugs/detector-4-power-cycle-raises-flapping.md)
 - [A data race gave one window two digests](bugs/diagnostics-race.md)
 - [A window's digest depended on the timing of the localizer's threads](bugs/diagnostics-read-changing-alarms.md)
 - [`doctor --relay` passed a relay that had stopped working](bugs/doctor-passes-failed-relay.md)
@@ -260,6 +265,12 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Exchanged start and end times hid faults and passed `doctor`](bugs/exchanged-flow-times.md)
 - [`explain` refused an exact interface name](bugs/explain-interface-name.md)
 - [`explain` described another link for a partial name](bugs/explain-partial-name.md)
+- [export-1: random sFlow loss was hidden when the busiest port changed](bugs/export-1-bursty-ports-hide-loss.md)
+- [export-2: a domain without records on a shared counter halved the coverage](bugs/export-2-recordless-domain-on-shared-counter.md)
+- [export-3: one lossless exporter with irregular numbers made all windows incomplete](bugs/export-3-irregular-numbers-stop-alarms.md)
+- [export-4: a rolling upgrade lost a third of an embedded relay's records](bugs/export-4-old-analyzers-refuse-sample-gaps.md)
+- [export-5: a relay's restart discarded valid templates because of a position from an earlier boot](bugs/export-5-position-of-an-earlier-boot.md)
+- [export-6: an old sFlow capture counted twice after a reboot, and live datagrams were refused](bugs/export-6-replay-becomes-successor.md)
 - [Bulk copies raised alarms although port counters were on](bugs/extrapolated-spare-capacity.md)
 - [Inputs that make every node throw (cluster 2)](bugs/extreme-inputs.md)
 - [fading-records: records that faded never counted as stopped](bugs/fading-records.md)
@@ -267,7 +278,13 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [faults-on-some-ports and W64: faults that slow only some ports](bugs/faults-on-some-ports.md)
 - [`routes send` went on with a cluster that had lost its routes](bugs/feed-follows-new-history.md)
 - [`routes send` did not find an analyzer that had moved](bugs/feed-ignores-new-address.md)
+- [feeds-1: Another region's `unknown` line backdated an open snapshot](bugs/feeds-1-other-region-backdates-snapshot.md)
 - [feeds-2: a drain overloaded a rack that exports in bursts, after an upgrade or one lost export](bugs/feeds-2-missed-export-hides-load.md)
+- [feeds-3: During a rolling upgrade, the analyzers disagreed about a moved switch](bugs/feeds-3-rolling-upgrade-splits-routes.md)
+- [feeds-4: A resumed standby made all other switches unknown](bugs/feeds-4-resumed-standby-resets-fabric.md)
+- [feeds-5: A moved switch stayed unknown although its restarted feed sent its table](bugs/feeds-5-corrected-feed-stays-unknown.md)
+- [feeds-6: After a restore, a resumed `routes send` withdrew routes in force](bugs/feeds-6-restore-after-resume-withdraws-routes.md)
+- [feeds-7: One change before a restarted feed's snapshot left the outage known](bugs/feeds-7-restarted-feed-leaves-gap-known.md)
 - [A relay's first late messages went unreported](bugs/first-refusals-unreported.md)
 - [One flapping rack uplink stalled publication on the largest fabric](bugs/flapping-uplink.md)
 - [`alarms --follow` omitted the alarms of a cluster that was founded anew](bugs/follow-after-new-founding.md)
@@ -340,6 +357,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Three sFlow racks multiplied the load of all unsampled racks by 1,024](bugs/mixed-sampling-modes.md)
 - [A wrong MTU on one node paused publication repeatedly](bugs/mtu-mismatch.md)
 - [A mute that ended in a gap raised an alarm on a repaired link](bugs/mute-ends-in-a-gap.md)
+- [netflow-burst-restart: NetFlow v9 with bursts of loss and a restart gave complete windows](bugs/netflow-burst-restart.md)
 - [A restarted relay decoded no NetFlow v9 whose source port had changed](bugs/netflow9-port-after-restart.md)
 - [A new command kept the old peer version](bugs/new-command-with-old-peer-version.md)
 - [A new disk waited for five minutes after a window had committed](bugs/new-disk-waits-after-the-commit.md)
@@ -430,6 +448,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Review of the tests replaced since a09a53a7](bugs/review-of-replaced-tests.md)
 - [Tests that became weaker after the module move](bugs/review-of-tests-after-the-module-move.md)
 - [Review of the tests that changed before the release](bugs/review-of-tests-before-the-release.md)
+- [Review of the tests and promises that changed since a712c322](bugs/review-of-tests-changed-since-a712c322.md)
 - [The third site kept all shards after a cut had healed (cluster 26)](bugs/roles-after-a-healed-cut.md)
 - [A localizer that is slow from its start, and continual restarts](bugs/roles-and-timeouts.md)
 - [Cluster 6 and 7: a rollback without a witness goes unnoticed](bugs/rollback-without-witness.md)
