@@ -670,5 +670,6 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [W84: a template without an end time passed `doctor`, and six smaller decoding errors](bugs/w84-decoding-errors.md)
 - [W85: `ReleasedDataTest` depended on a free port](bugs/w85-released-data-test.md)
 - [W86: checks had been changed to suit the detector](bugs/w86-loosened-checks.md)
+- [A relay that stopped on a failing disk reported a watermark as dropped messages](bugs/watermark-counted-as-dropped.md)
 - [A webhook's 204 with a length header blocked its feed](bugs/webhook-status-204.md)
 - [An emoji could crash the YAML parser](bugs/yaml-surrogate-pairs.md)

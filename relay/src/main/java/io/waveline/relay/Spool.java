@@ -374,9 +374,14 @@ final class Spool {
         LOGGER.warn("dropping {} unacknowledged bytes that exceeded the spool", evictedBytes);
         droppedBytes += evictedBytes;
       }
-      if (memoryBytes > 0) {
-        LOGGER.warn("dropping {} bytes that the spool's disk does not accept", memoryBytes);
-        droppedBytes += memoryBytes;
+      long unwrittenBytes =
+          Stream.concat(readMemoryChunks.stream(), memoryChunks.stream())
+              .filter(chunk -> chunk.messageCount() > 0)
+              .mapToLong(SpoolChunk::length)
+              .sum();
+      if (unwrittenBytes > 0) {
+        LOGGER.warn("dropping {} bytes that the spool's disk does not accept", unwrittenBytes);
+        droppedBytes += unwrittenBytes;
       }
       sealOutput();
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.common.BinaryWriter;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
+import io.waveline.protocol.Frame;
 import io.waveline.protocol.SkippedSpan;
 import io.waveline.protocol.client.ModelCluster;
 import io.waveline.runtime.Disk;
@@ -63,6 +64,19 @@ class SpoolFaultTest {
         new Spool(FailingDisk.wrapDisk(disk, name -> name.startsWith("open ")), MAX_BYTES);
 
     assertThat(readChunks(spool, Integer.MAX_VALUE)).isEqualTo(listRange(0, STORED_CHUNK_COUNT));
+  }
+
+  @Test
+  void countsOnlyChunksWithMessagesAsDroppedAtAStop() throws IOException {
+    Disk disk = new SimulatedDisk(new Random(1));
+    Spool spool =
+        new Spool(FailingDisk.wrapDisk(disk, name -> name.startsWith("open ")), MAX_BYTES);
+    spool.append(createChunk(0));
+    spool.append(encodeChunk(1, Frame.NO_TIME, new BinaryWriter()));
+
+    spool.close();
+
+    assertThat(spool.getDroppedBytes()).isEqualTo(createChunk(0).length());
   }
 
   @Test
