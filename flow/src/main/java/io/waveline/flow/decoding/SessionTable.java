@@ -28,6 +28,7 @@ public final class SessionTable {
   private static final int VERSION_WITHOUT_POSITIONS = 4;
   private static final int VERSION_WITHOUT_DEFECTS = 2;
   private static final int VERSION_WITHOUT_COLLECTOR_PORTS = 1;
+  private static final int ALL_DEFECTS_MASK = 0xff;
   static final int MAX_SESSIONS = 1 << 19;
   private static final int MAX_INTERNED_VALUES = 1 << 14;
 
@@ -53,6 +54,7 @@ public final class SessionTable {
   final TemplateValidity validity = new TemplateValidity();
   private final LongOpenHashSet restoredKeys = new LongOpenHashSet();
   private long revision;
+  private int encodedVersion = FORMAT_VERSION;
   private boolean hasSharedOptions;
   final CollectorPorts collectorPorts = new CollectorPorts();
   final StreamPositions positions = new StreamPositions();
@@ -189,13 +191,17 @@ public final class SessionTable {
     return (T) internedValues.addOrGet(value);
   }
 
-  /** Encodes the present definitions, each distinct template table once. */
+  /**
+   * Encodes the present definitions, each distinct template table once. The release that saved the
+   * restored sessions must be able to read the result after a rollback, so new fields go at the
+   * end, where earlier releases ignore them.
+   */
   public byte[] encode() {
     Map<TemplateTable, List<Long>> keysByTable = new LinkedHashMap<>();
     sessions.forEach(
         (key, session) ->
             keysByTable.computeIfAbsent(session.templates(), _ -> new ArrayList<>()).add(key));
-    BinaryWriter writer = new BinaryWriter().writeByte(FORMAT_VERSION);
+    BinaryWriter writer = new BinaryWriter().writeByte(encodedVersion);
     writer.writeVarLong(keysByTable.size());
     keysByTable.forEach(
         (table, keys) -> {
@@ -205,6 +211,9 @@ public final class SessionTable {
           writer.writeList(keys, (key, _) -> get(key).options().writeTo(writer.writeLong(key)));
         });
     collectorPorts.writeTo(writer);
+    if (encodedVersion == VERSION_WITHOUT_POSITIONS) {
+      writeEarlierDefects(writer);
+    }
     positions.writeTo(writer);
     validity.writeTo(writer);
     return writer.toByteArray();
@@ -231,10 +240,12 @@ public final class SessionTable {
       collectorPorts.readEntries(reader);
     }
 
-    if (version > VERSION_WITHOUT_POSITIONS) {
+    boolean hasAllDefects =
+        version > VERSION_WITHOUT_POSITIONS || readEarlierDefects(reader, version);
+    if (version > VERSION_WITHOUT_POSITIONS || reader.getRemaining() > 0) {
       positions.readEntries(reader);
       validity.readEntries(reader);
-    } else if (!readEarlierDefects(reader, version)) {
+    } else if (!hasAllDefects) {
       restored.values().stream()
           .flatMap(session -> session.templates().templates.stream())
           .forEach(template -> validity.acceptDefects(template.hashCode()));
@@ -242,6 +253,16 @@ public final class SessionTable {
     restored.forEach(this::put);
     validity.markAllRestored();
     restoredKeys.addAll(restored.keySet());
+    encodedVersion = Math.max(version, VERSION_WITHOUT_POSITIONS);
+  }
+
+  /** Writes version 4's usual defects: a mask for each template, and none of single exporters. */
+  private void writeEarlierDefects(BinaryWriter writer) {
+    writer
+        .writeList(
+            validity.listDefectiveTemplateHashes(),
+            (hash, _) -> writer.writeInt(hash).writeByte(ALL_DEFECTS_MASK))
+        .writeVarLong(0);
   }
 
   /**

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
 
 /**
  * Tracks whether exporters still use the templates that this decoder has. An exporter can redefine
@@ -115,9 +116,11 @@ final class TemplateValidity {
     writer.writeList(
         states.keySet().longStream().filter(key -> getState(key) == State.STALE).boxed().toList(),
         (key, _) -> writer.writeLong(key));
-    writer.writeList(
-        constantDefects.keySet().intStream().filter(this::hasConstantDefect).boxed().toList(),
-        (hash, _) -> writer.writeInt(hash));
+    writer.writeList(listDefectiveTemplateHashes(), (hash, _) -> writer.writeInt(hash));
+  }
+
+  List<Integer> listDefectiveTemplateHashes() {
+    return constantDefects.keySet().intStream().filter(this::hasConstantDefect).boxed().toList();
   }
 
   void readEntries(BinaryReader reader) {
