@@ -1,5 +1,7 @@
 # Copies within a site
 
+Copies within a site are now the option `copies_across_zones: false`; see [known-4](../bugs/known-4-zone-loss.md).
+
 ## Problem
 
 Three sites exchanged 0.9 Gbit/s a pair at 40M records/s, mostly copies of records that only `verify` reads. The target is 100 Mbit/s.

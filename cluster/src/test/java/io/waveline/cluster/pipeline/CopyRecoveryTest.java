@@ -1029,6 +1029,8 @@ class CopyRecoveryTest {
 
   private static void enableErasureCoding(PipelineCluster cluster) {
     cluster.erasureCoding = true;
+    // Otherwise one absent member of these small zones makes the owners store whole copies.
+    cluster.copiesAcrossZones = false;
     for (int id : cluster.listRunningIds()) {
       cluster.getMachine(id).kill();
       cluster.startNode(id);

@@ -83,6 +83,23 @@ final class PipelineCluster {
       int zoneCount,
       long maxBufferedBytes,
       Retention retention) {
+    this(
+        simulation,
+        nodeCount,
+        zoneCount,
+        maxBufferedBytes,
+        retention,
+        CopyPolicy.DEFAULT.acrossZones());
+  }
+
+  PipelineCluster(
+      Simulation simulation,
+      int nodeCount,
+      int zoneCount,
+      long maxBufferedBytes,
+      Retention retention,
+      boolean copiesAcrossZones) {
+    this.copiesAcrossZones = copiesAcrossZones;
     this.simulation = simulation;
     failingSteps = new FailingSteps(simulation);
     this.members =
@@ -94,6 +111,14 @@ final class PipelineCluster {
     getAnalyzer(0).getControlLog().requestFounding(ControlLog.NO_TIMEOUT);
     waitUntilAllOwnShards();
     simulation.runFor(2_000);
+  }
+
+  static PipelineCluster startWithCopiesInOneZone(int nodeCount) {
+    PipelineCluster cluster =
+        new PipelineCluster(
+            new Simulation(1), nodeCount, 3, 64 << 20, RETENTION, /* copiesAcrossZones= */ false);
+    cluster.commitRoutes(ROUTES.getWatermarkMs());
+    return cluster;
   }
 
   static PipelineCluster startWithSeed(long seed, int nodeCount) {

@@ -73,7 +73,7 @@ class RoleRecoveryTest {
 
   @Test
   void survivorsWriteOnlyTheLostFragmentsOfOpenWindows() {
-    PipelineCluster cluster = new PipelineCluster(7);
+    PipelineCluster cluster = PipelineCluster.startWithCopiesInOneZone(7);
     cluster.erasureCoding = true;
     IntStream.range(0, 7).forEach(id -> cluster.getMachine(id).kill());
     IntStream.range(0, 7).forEach(cluster::startNode);

@@ -114,7 +114,12 @@ class SaturatedSiteLinksTest {
       long seed, double dropProbability, int copyCount, boolean isLive) {
     PipelineCluster cluster =
         new PipelineCluster(
-            new Simulation(seed), NODE_COUNT, 3, 256 << 20, PipelineCluster.RETENTION);
+            new Simulation(seed),
+            NODE_COUNT,
+            3,
+            256 << 20,
+            PipelineCluster.RETENTION,
+            /* copiesAcrossZones= */ false);
     cluster.commitRoutes(getWindowStartMs(10_000_000));
     SimulatedNetwork network = cluster.simulation.getNetwork();
     network.setSites(IntStream.range(0, 3).mapToObj(SiteCutTest::listHosts).toList(), 35);

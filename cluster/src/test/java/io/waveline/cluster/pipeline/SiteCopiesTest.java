@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.verify.Verification;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.protocol.Frame.Outcome;
 import io.waveline.storage.segment.SegmentKind;
 import io.waveline.storage.segment.StoredSegment;
@@ -26,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SiteCopiesTest {
   @Test
   void storesEachIndexInASecondSiteAlthoughItsOwnSiteAnswersFirst() {
-    PipelineCluster cluster = new PipelineCluster(9);
+    PipelineCluster cluster = PipelineCluster.startWithCopiesInOneZone(9);
     TestSender sender = cluster.startSender();
     publishWindow(cluster, sender, 0);
     cluster
@@ -42,7 +41,7 @@ class SiteCopiesTest {
   @ParameterizedTest
   @CsvSource({"9, DATA", "21, CODED_DATA"})
   void keepsMessagesInTheirSiteAndAnswersRepeatsAfterItsLoss(int nodeCount, SegmentKind kind) {
-    PipelineCluster cluster = new PipelineCluster(nodeCount);
+    PipelineCluster cluster = PipelineCluster.startWithCopiesInOneZone(nodeCount);
     assertThat(publishWindow(cluster, cluster.startSender(), 0).parts())
         .flatMap(WindowManifest.Part::segments)
         .isNotEmpty()
@@ -73,29 +72,80 @@ class SiteCopiesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {9, 21})
-  void keepsMessagesWhenAllDisksAreReplacedInPairsOfOneSite(int nodeCount) {
-    PipelineCluster cluster = new PipelineCluster(nodeCount);
+  @CsvSource({"9, false", "21, false", "21, true"})
+  void keepsMessagesWhenAllDisksAreReplacedInPairsOfOneSite(int nodeCount, boolean acrossZones) {
+    PipelineCluster cluster =
+        acrossZones
+            ? new PipelineCluster(nodeCount)
+            : PipelineCluster.startWithCopiesInOneZone(nodeCount);
     publishWindow(cluster, cluster.startSender(), 0);
     replaceDisks(cluster, 2);
 
     assertThat(cluster.verifyWindow(0, 0).status()).isEqualTo(Verification.Status.MATCH);
   }
 
-  @Test
-  @ExpectedFailure(bug = "known-4", message = "verification after the loss of a site")
-  void verifiesAWindowAfterAllDisksOfOneSiteAreLost() {
+  @ParameterizedTest
+  @CsvSource({"9, DATA", "21, CODED_DATA"})
+  void verifiesAWindowAfterAllDisksOfOneSiteAreLost(int nodeCount, SegmentKind kind) {
+    PipelineCluster cluster = new PipelineCluster(nodeCount);
+    assertThat(publishWindow(cluster, cluster.startSender(), 0).parts())
+        .flatMap(WindowManifest.Part::segments)
+        .allMatch(segment -> segment.id().kind() == kind);
+
+    assertWindowSurvivesSiteLosses(cluster, 0, 1, 2, 0);
+  }
+
+  /** The remaining members would have the fragments as 3 + 2 + 1 or 3 + 3. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void survivesTheLossOfASiteIfAnotherLackedMembersForItsFragments(int absentCount) {
     PipelineCluster cluster = new PipelineCluster(9);
+    cluster.erasureCoding = true;
+    restartNodes(cluster, true);
+    List<Integer> absentIds = List.of(2, 5, 8).subList(0, absentCount);
+    absentIds.forEach(id -> cluster.getMachine(id).kill());
+    cluster.simulation.runFor(15_000);
     publishWindow(cluster, cluster.startSender(), 0);
+    absentIds.forEach(cluster::startNode);
 
-    for (int id : List.of(1, 4, 7)) {
-      cluster.getMachine(id).kill();
-      cluster.getMachine(id).getDisk().wipe();
-      cluster.startNode(id);
+    assertWindowSurvivesSiteLosses(cluster, 0, 1);
+  }
+
+  @Test
+  void acknowledgesNothingWhileOnlyOneSiteCanStoreTheMessages() {
+    PipelineCluster cluster = new PipelineCluster(9);
+    List<Integer> failingIds = List.of(1, 2, 4, 5, 7, 8);
+    failingIds.forEach(id -> cluster.getMachine(id).getDisk().setFailingPrefix("segments"));
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(0, 1);
+    cluster.simulation.runFor(20_000);
+    assertThat(sender.getOutcomeCounts()).isEmpty();
+
+    failingIds.forEach(id -> cluster.getMachine(id).getDisk().setFailingPrefix(null));
+    cluster.waitUntil(sender::isResolved);
+
+    assertWindowSurvivesSiteLosses(cluster, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 21})
+  void spreadsTheMessagesThatWereKeptInOneSite(int nodeCount) {
+    PipelineCluster cluster = PipelineCluster.startWithCopiesInOneZone(nodeCount);
+    publishWindow(cluster, cluster.startSender(), 0);
+    restartNodes(cluster, true);
+
+    assertWindowSurvivesSiteLosses(cluster, 0, 1, 2, 0);
+  }
+
+  /** Replaces all disks of each of {@code sites} in turn. */
+  private static void assertWindowSurvivesSiteLosses(
+      PipelineCluster cluster, int window, int... sites) {
+    for (int site : sites) {
+      List<Integer> ids = cluster.listRunningIds().stream().filter(id -> id % 3 == site).toList();
+      replaceDisks(cluster, ids);
     }
-    cluster.simulation.runFor(60_000);
-
-    assertThat(cluster.verifyWindow(0, 0).status())
+    cluster.simulation.runFor(10_000);
+    assertThat(cluster.verifyWindow(0, window).status())
         .as("verification after the loss of a site")
         .isEqualTo(Verification.Status.MATCH);
   }
@@ -115,14 +165,18 @@ class SiteCopiesTest {
             .sorted(Comparator.comparingInt(id -> id % 3))
             .gather(Gatherers.windowFixed(groupSize))
             .toList()) {
-      for (int id : ids) {
-        cluster.getMachine(id).kill();
-        cluster.getMachine(id).getDisk().wipe();
-        cluster.startNode(id);
-      }
-      cluster.waitUntil(() -> ids.stream().map(cluster::getAnalyzer).allMatch(Analyzer::isReady));
+      replaceDisks(cluster, ids);
     }
     cluster.simulation.runFor(10_000);
+  }
+
+  private static void replaceDisks(PipelineCluster cluster, List<Integer> ids) {
+    for (int id : ids) {
+      cluster.getMachine(id).kill();
+      cluster.getMachine(id).getDisk().wipe();
+      cluster.startNode(id);
+    }
+    cluster.waitUntil(() -> ids.stream().map(cluster::getAnalyzer).allMatch(Analyzer::isReady));
   }
 
   private static long countSites(StoredSegment segment) {

@@ -90,7 +90,8 @@ final class AnalyzerHost extends SimulatedHost {
                       Long.MAX_VALUE,
                       RETENTION,
                       new CopyPolicy(
-                          false, cluster.erasureCoding ? Coding.ALWAYS : Coding.IN_LARGE_ZONES),
+                          cluster.copiesAcrossZones,
+                          cluster.erasureCoding ? Coding.ALWAYS : Coding.IN_LARGE_ZONES),
                       new VersionedSteps(
                           cluster.failingSteps.createFactory(
                               machine, () -> cluster.onFatalStep.accept(this)),

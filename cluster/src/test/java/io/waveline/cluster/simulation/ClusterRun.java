@@ -140,6 +140,7 @@ final class ClusterRun {
       simulation.getNetwork().setConnectionCost((double) options.connectionDelayMs(), HANDSHAKE_MS);
     }
     cluster.load = options.load();
+    cluster.copiesAcrossZones = seed % 4 != 0;
     cluster.relays.getFirst().isLive =
         !longBacklog && options.load() != LoadProfile.OVERLOADED_REPLAY;
     cluster.availability.startMeasuringAt(startMs + offsetMs - options.load().offsetMs);
@@ -364,7 +365,12 @@ final class ClusterRun {
       long healthyWindowMs = Simulation.START_WALL_CLOCK_MS + Windows.LENGTH_MS;
       HolderCheck check =
           new HolderCheck(
-              cluster, startMs -> hasLargeZones && offsetMs == 0 && startMs == healthyWindowMs);
+              cluster,
+              startMs ->
+                  !cluster.copiesAcrossZones
+                      && hasLargeZones
+                      && offsetMs == 0
+                      && startMs == healthyWindowMs);
       waitUntil(check::isFinished, "a manifest could not be read");
     }
   }

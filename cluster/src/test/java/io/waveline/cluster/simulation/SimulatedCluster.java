@@ -49,6 +49,7 @@ final class SimulatedCluster {
   final long maxBufferedBytes;
 
   final boolean erasureCoding;
+  boolean copiesAcrossZones;
   LoadProfile load = LoadProfile.LIGHT;
 
   /** Whether the voters may differ from {@link #analyzers} by one. */

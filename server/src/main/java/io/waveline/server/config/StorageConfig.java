@@ -46,9 +46,9 @@ public record StorageConfig(
             retentionMib == null ? Retention.DEFAULT.maxBytes() : retentionMib << 20,
             minFreeMib == null ? Retention.DEFAULT.minFreeBytes() : minFreeMib << 20),
         new CopyPolicy(
-            Boolean.TRUE.equals(copiesAcrossZones),
+            copiesAcrossZones == null ? CopyPolicy.DEFAULT.acrossZones() : copiesAcrossZones,
             erasureCoding == null
-                ? Coding.IN_LARGE_ZONES
+                ? CopyPolicy.DEFAULT.coding()
                 : erasureCoding ? Coding.ALWAYS : Coding.NEVER),
         StepFactory.DEFAULT);
   }

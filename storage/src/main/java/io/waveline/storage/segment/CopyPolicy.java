@@ -3,11 +3,17 @@ package io.waveline.storage.segment;
 /**
  * How messages are made redundant. Their indexes always span the zones.
  *
- * @param acrossZones spreads copies over the zones, so that `verify` survives the loss of one. It
- *     is off by default because it sends every record to other sites; turn it on if the zones are
- *     halls of one site (journal/decisions/site-local-copies.md)
+ * @param acrossZones whether messages must survive the loss of a zone. If false, a large enough
+ *     zone keeps its own messages, which saves most of the bandwidth between zones
  */
 public record CopyPolicy(boolean acrossZones, Coding coding) {
+  public static final CopyPolicy DEFAULT = new CopyPolicy(true, Coding.IN_LARGE_ZONES);
+
+  /** Returns whether a segment of {@code kind} must survive the loss of a zone. */
+  boolean spansZones(SegmentKind kind) {
+    return acrossZones || kind.spansZones();
+  }
+
   /** When a segment is stored as six fragments instead of three copies. */
   public enum Coding {
     NEVER,

@@ -12,8 +12,9 @@ import java.util.stream.Stream;
 
 /**
  * Decides where copies belong: on the origin and its successors in a ring that interleaves zones.
- * Messages stay in a zone that has enough members, and leave it only if too few are eligible. Every
- * node therefore exchanges segments with a few neighbours only, and holds as many as they do.
+ * Without {@code acrossZones}, messages stay in a zone that has enough members, and leave it only
+ * if too few are eligible. Every node therefore exchanges segments with a few neighbours only, and
+ * holds as many as they do.
  */
 final class HolderRing {
   /** Three members in each of three zones. It bounds a node's connections for copies. */

@@ -3,9 +3,11 @@ package io.waveline.storage.segment;
 import io.waveline.consensus.Member;
 import io.waveline.consensus.Membership;
 import io.waveline.runtime.EventLoop;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -22,12 +24,20 @@ final class HolderSelector {
   private List<String> unreachableZones = List.of();
   private int sparedId = -1;
   private List<Member> members = List.of();
-  private HolderRing ring;
+
+  /**
+   * The ring of {@link #policy}, and then that of the other one, which may have stored segments.
+   */
+  private List<HolderRing> rings;
+
+  /** By origin, for the present {@link #members}: the result of {@link #canKeepFragments}. */
+  private final Map<Integer, Boolean> keepsFragmentsByOrigin = new HashMap<>();
+
   private Map<Integer, Long> liveIncarnations = Map.of();
 
   HolderSelector(EventLoop loop, Membership membership, CopyPolicy policy) {
     this.policy = policy;
-    ring = new HolderRing(List.of(membership.getLocalMember()), policy.acrossZones());
+    rings = createRings(List.of(membership.getLocalMember()));
     this.loop = loop;
     this.membership = membership;
   }
@@ -72,7 +82,10 @@ final class HolderSelector {
                     })
             .limit(SegmentFragment.HOLDER_COUNT)
             .count();
-    return holderCount == SegmentFragment.HOLDER_COUNT ? SegmentKind.CODED_DATA : SegmentKind.DATA;
+    return holderCount == SegmentFragment.HOLDER_COUNT
+            && canKeepFragments(membership.getLocalMember().id(), this::isHealthy)
+        ? SegmentKind.CODED_DATA
+        : SegmentKind.DATA;
   }
 
   boolean takesCopiesOf(int originId, int memberId) {
@@ -80,14 +93,18 @@ final class HolderSelector {
   }
 
   /**
-   * With fewer members than fragments, further removals would leave too few, so repair makes
-   * copies.
+   * Repair makes copies if the members cannot keep fragments: further removals, or the loss of a
+   * zone, would leave too few.
    */
   SegmentId selectRepairedId(SegmentId id) {
-    return id.kind() == SegmentKind.CODED_DATA
-            && membership.getMembers().size() < SegmentFragment.HOLDER_COUNT
-        ? id.withKind(SegmentKind.DATA)
-        : id;
+    if (id.kind() != SegmentKind.CODED_DATA) {
+      return id;
+    }
+    updateMembers();
+    return keepsFragmentsByOrigin.computeIfAbsent(
+            id.originId(), originId -> canKeepFragments(originId, _ -> true))
+        ? id
+        : id.withKind(SegmentKind.DATA);
   }
 
   boolean isMember(int memberId) {
@@ -125,19 +142,29 @@ final class HolderSelector {
     return Math.min(SegmentStore.COPY_COUNT, membership.getMajoritySize());
   }
 
-  /** Returns false if all of {@code holderIds} are in one zone whose loss leaves a majority. */
-  boolean survivesZoneLoss(List<Integer> holderIds) {
+  /**
+   * Returns false if the policy requires {@code kind} to survive the loss of a zone, and a loss
+   * that leaves a majority would leave too few of {@code holderIds} to read the segment.
+   */
+  boolean satisfiesZonePolicy(SegmentKind kind, List<Integer> holderIds) {
     List<String> zones =
         holderIds.stream()
             .flatMap(id -> membership.findMember(id).stream())
             .map(Member::zone)
-            .distinct()
             .toList();
-    return zones.size() > 1
-        || membership.getMembers().stream()
-                .filter(member -> membership.isVoter(member.id()) && !zones.contains(member.zone()))
-                .count()
-            < membership.getMajoritySize();
+    return !policy.spansZones(kind)
+        || zones.stream()
+            .filter(
+                zone ->
+                    zones.size() - Collections.frequency(zones, zone) < kind.getMinSourceCount())
+            .noneMatch(this::hasMajorityWithoutZone);
+  }
+
+  private boolean hasMajorityWithoutZone(String zone) {
+    return membership.getMembers().stream()
+            .filter(member -> membership.isVoter(member.id()) && !member.zone().equals(zone))
+            .count()
+        >= membership.getMajoritySize();
   }
 
   List<Integer> selectHolders(SegmentKind kind, int originId, IntPredicate isEligible, int limit) {
@@ -146,39 +173,45 @@ final class HolderSelector {
 
   /** Returns the members, live or not, that may hold a fragment from {@code originId}. */
   List<Integer> listFragmentCandidates(int originId) {
-    return selectHolders(
-        SegmentKind.CODED_DATA, originId, _ -> true, 4 * SegmentFragment.HOLDER_COUNT);
+    return selectFromBothRings(
+        ring ->
+            ring.selectHolders(
+                SegmentKind.CODED_DATA, originId, _ -> true, 4 * SegmentFragment.HOLDER_COUNT));
   }
 
   List<Integer> listAliveNeighbours() {
-    return getRing().listNeighbours(membership.getLocalMember().id(), membership::isProbablyAlive);
+    return selectFromBothRings(
+        ring -> ring.listNeighbours(membership.getLocalMember().id(), membership::isProbablyAlive));
   }
 
-  /** Selects among the members that answer the leader, which the attempt may not include yet. */
-  List<Integer> selectAliveHolders(SegmentKind kind, int originId) {
+  /**
+   * Selects among the members that answer the leader, which the attempt may not include yet.
+   * Returns the holders under this node's policy, and then those under the other.
+   */
+  List<List<Integer>> selectAliveHolders(SegmentKind kind, int originId) {
     int localId = membership.getLocalMember().id();
-    return selectHolders(
-        kind,
-        originId,
+    IntPredicate isEligible =
         id ->
-            (id == localId || membership.isProbablyAlive(id)) && (id != sparedId || id == originId),
-        SegmentFragment.HOLDER_COUNT);
+            (id == localId || membership.isProbablyAlive(id)) && (id != sparedId || id == originId);
+    updateMembers();
+    return rings.stream()
+        .map(ring -> ring.selectHolders(kind, originId, isEligible, SegmentFragment.HOLDER_COUNT))
+        .toList();
   }
 
   /**
    * Returns the live members that an origin's writes or a repair may have chosen. The attempt may
-   * not list them yet, and an earlier release or policy may have spread the copies like an index.
+   * not list them yet, and an earlier release or configuration may have had the other policy.
    */
   List<Integer> listPossibleHolders(SegmentId id) {
     return Stream.<IntPredicate>of(this::isLive, membership::isProbablyAlive)
         .flatMap(
             isEligible ->
-                Stream.of(id.kind(), SegmentKind.INDEX)
-                    .flatMap(
-                        kind ->
-                            selectHolders(
-                                kind, id.originId(), isEligible, 2 * id.kind().getHolderCount())
-                                .stream()))
+                selectFromBothRings(
+                    ring ->
+                        ring.selectHolders(
+                            id.kind(), id.originId(), isEligible, 2 * id.kind().getHolderCount()))
+                    .stream())
         .distinct()
         .toList();
   }
@@ -204,11 +237,35 @@ final class HolderSelector {
     return () -> delays.recordEnd(memberId, startMs, loop.getMonotonicMs());
   }
 
+  /** Returns whether the eligible members give each fragment a holder, as the policy requires. */
+  private boolean canKeepFragments(int originId, IntPredicate isEligible) {
+    List<Integer> holderIds =
+        selectHolders(SegmentKind.CODED_DATA, originId, isEligible, SegmentFragment.HOLDER_COUNT);
+    return holderIds.size() == SegmentFragment.HOLDER_COUNT
+        && satisfiesZonePolicy(SegmentKind.CODED_DATA, holderIds);
+  }
+
+  private List<Integer> selectFromBothRings(Function<HolderRing, List<Integer>> selectMembers) {
+    updateMembers();
+    return rings.stream().map(selectMembers).flatMap(List::stream).distinct().toList();
+  }
+
+  private List<HolderRing> createRings(List<Member> ringMembers) {
+    return List.of(
+        new HolderRing(ringMembers, policy.acrossZones()),
+        new HolderRing(ringMembers, !policy.acrossZones()));
+  }
+
   private HolderRing getRing() {
+    updateMembers();
+    return rings.getFirst();
+  }
+
+  private void updateMembers() {
     if (!members.equals(membership.getMembers())) {
       members = List.copyOf(membership.getMembers());
-      ring = new HolderRing(members, policy.acrossZones());
+      rings = createRings(members);
+      keepsFragmentsByOrigin.clear();
     }
-    return ring;
   }
 }

@@ -52,7 +52,7 @@ final class SegmentCatchUp {
   /** For each peer, the start of its consecutive failed listings. It is shared with the retries. */
   private final Map<Integer, Long> failureStartTimesMs;
 
-  private final Map<SegmentId.Origin, List<Integer>> holderIdsByOrigin = new HashMap<>();
+  private final Map<SegmentId.Origin, List<List<Integer>>> holderIdsByOrigin = new HashMap<>();
   private final Map<SegmentId, Deque<Integer>> sourceIds = new LinkedHashMap<>();
   private final Map<SegmentId, BitSet> fragmentIndexes = new HashMap<>();
   private final Deque<Map.Entry<SegmentId, Deque<Integer>>> queue = new ArrayDeque<>();
@@ -217,14 +217,15 @@ final class SegmentCatchUp {
   private boolean belongsHere(SegmentId id, int sourceCount) {
     BitSet indexes = fragmentIndexes.get(id);
     int copyCount = indexes == null ? sourceCount : indexes.cardinality();
-    List<Integer> holderIds =
+    List<List<Integer>> holderIdsByPolicy =
         holderIdsByOrigin.computeIfAbsent(
             selector.selectRepairedId(id).getOrigin(),
             origin -> selector.selectAliveHolders(origin.kind(), origin.memberId()));
-    int rank = holderIds.indexOf(localId);
+    int rank = holderIdsByPolicy.getFirst().indexOf(localId);
     int holderCount = selector.selectRepairedId(id).kind().getHolderCount();
     return (rank >= 0 && rank < holderCount)
-        || (copyCount < holderCount && queriedIds.containsAll(holderIds));
+        || (copyCount < holderCount
+            && holderIdsByPolicy.stream().anyMatch(queriedIds::containsAll));
   }
 
   /** Fetches the oldest first, which is the order in which retention deletes files. */

@@ -29,13 +29,18 @@ public enum SegmentKind {
     return this == INDEX ? totalBytes / 8 : totalBytes - totalBytes / 8;
   }
 
-  /** Returns whether the segment must survive the loss of a zone. */
+  /** Returns whether the segment must survive the loss of a zone under every policy. */
   boolean spansZones() {
     return this == INDEX;
   }
 
   int getHolderCount() {
     return this == CODED_DATA ? SegmentFragment.HOLDER_COUNT : SegmentStore.COPY_COUNT;
+  }
+
+  /** Returns the number of holders that a reader needs. */
+  int getMinSourceCount() {
+    return this == CODED_DATA ? SegmentFragment.DATA_COUNT : 1;
   }
 
   @SuppressWarnings("EnumOrdinal")

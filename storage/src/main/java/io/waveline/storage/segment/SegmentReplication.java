@@ -9,13 +9,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores one segment on three nodes, replacing holders that fail or fall behind. Fewer copies, down
  * to {@link HolderSelector#getMinCopyCount}, suffice only when no healthy member is left to try. A
- * coded segment goes to six nodes, and is stored as copies if it finds fewer. An index must also
- * survive the loss of a zone.
+ * coded segment goes to six nodes, and is stored as copies if it finds fewer, or if they violate
+ * {@link HolderSelector#satisfiesZonePolicy}. Copies wait for a holder that satisfies it.
  */
 public final class SegmentReplication {
   /** A holder is replaced this long after another one synced. Equally slow disks are waited for. */
@@ -100,12 +101,15 @@ public final class SegmentReplication {
     timer.cancel();
     int holderCount = id.kind().getHolderCount();
     startWrites(selector::isHealthy, holderCount + hedgeCount);
-    if (fragments != null && holderIds.size() + pendingIds.size() < holderCount) {
+    List<Integer> chosenIds = Stream.concat(holderIds.stream(), pendingIds.stream()).toList();
+    if (fragments != null
+        && (chosenIds.size() < holderCount
+            || !selector.satisfiesZonePolicy(id.kind(), chosenIds))) {
       switchToCopies();
       return;
     }
     startWrites(selector::isLive, selector.getMinCopyCount());
-    boolean lacksZone = id.kind().spansZones() && !selector.survivesZoneLoss(holderIds);
+    boolean lacksZone = !selector.satisfiesZonePolicy(id.kind(), holderIds);
     if (lacksZone && pendingIds.isEmpty()) {
       startWrites(selector::isLive, holderIds.size() + 1);
     }
