@@ -10,6 +10,6 @@
 
 **Cost.** No drain is granted for two minutes after the upgrade. After incomplete windows, the load of a rack that exports in bursts is overstated for up to two minutes.
 
-**Still open.** A new cluster trusts its load after five windows, before the first burst may have arrived. Waiting two minutes there was not tried: many tests and examples request a drain earlier.
+**Still open.** A new cluster trusts its load after five windows, before the first burst may have arrived. Until that burst, its records equal those of a rack without long flows, so no rule can refuse one and grant the other. The only fix is to refuse every drain in a cluster's first two minutes. The reproductions of the earlier drain bugs require a grant 40 to 50 s after the start, so that fix is not made. The case needs an exporter whose active timeout exceeds the required 10 s.
 
 **Tests.** `DrainLoadsTest.countsTheLoadOfABurstThatAnIncompleteWindowLacks` and `awaitsAWholeExportPeriodAfterAnUpgrade`. `awaitsAWholeExportPeriodInANewCluster` is expected to fail.

@@ -39,7 +39,7 @@ final class AlarmAnnotator {
                 routing.getTopology().isRedundantLink(link)
                     && (cables.isIdle(link) || lifecycle.isOutOfService(link)),
             isNamed.or(observation::isUnobserved),
-            cables::isWorking);
+            cables::findProof);
     loads =
         new LinkLoads.Measurements(
             drainLoads::getLatestUtilization,

@@ -55,14 +55,22 @@ final class CableUse {
         && !(topology.isHostLink(link) && upLinks.get(link));
   }
 
-  /**
-   * Returns whether a redundant {@code link} was seen working. If the records of a bundle name only
-   * the bundle, it is seen working as a whole.
-   */
-  boolean isWorking(int link) {
-    return upLinks.get(link)
-        || observeService(link) == Service.IN_SERVICE
-        || (findMaxCount(link, 0) + findMaxCount(link, 1) == 0 && isUsedBundle(link));
+  /** What shows that a redundant cable works. */
+  enum Proof {
+    CABLE,
+    /** Its bundle carries traffic, but nothing shows which members do. */
+    BUNDLE,
+    NONE
+  }
+
+  /** Requires a redundant {@code link}. */
+  Proof findProof(int link) {
+    if (upLinks.get(link) || observeService(link) == Service.IN_SERVICE) {
+      return Proof.CABLE;
+    }
+    return findMaxCount(link, 0) + findMaxCount(link, 1) == 0 && isUsedBundle(link)
+        ? Proof.BUNDLE
+        : Proof.NONE;
   }
 
   private boolean isUsedBundle(int link) {

@@ -41,6 +41,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
+import io.waveline.window.WindowMaintenance;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
 import io.waveline.window.drain.DrainObservation;
@@ -232,10 +233,11 @@ public final class Detector {
   }
 
   /** Follows the last round. An incomplete window, or one of the warm-up, observes nothing. */
-  public List<DrainObservation> observeDrains(List<DrainQuery> queries) {
-    return drainObserver == null || queries.isEmpty()
+  public List<DrainObservation> observeDrains(
+      List<DrainQuery> queries, WindowMaintenance scheduled) {
+    return drainObserver == null || (queries.isEmpty() && scheduled.isEmpty())
         ? List.of()
-        : drainObserver.observeDrains(queries);
+        : drainObserver.observeDrains(queries, scheduled);
   }
 
   public void writeTo(Checkpoint checkpoint) {

@@ -4,6 +4,7 @@ import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.observation.Observation;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.TransitSearch;
+import io.waveline.window.WindowMaintenance;
 import io.waveline.window.drain.Drain;
 import io.waveline.window.drain.DrainObservation;
 import io.waveline.window.drain.DrainObservation.Safety;
@@ -52,10 +53,11 @@ final class DrainObserver {
     transitSearch = new TransitSearch(observation.context().routing());
   }
 
-  List<DrainObservation> observeDrains(List<DrainQuery> queries) {
+  /** {@code scheduled} is the maintenance that begins while a new grant would be valid. */
+  List<DrainObservation> observeDrains(List<DrainQuery> queries, WindowMaintenance scheduled) {
     int[] links = queries.stream().mapToInt(query -> query.target().findLink(topology)).toArray();
     ReservedLinks reservedLinks = annotator.getReservedLinks();
-    reservedLinks.clearReservations();
+    reservedLinks.resetReservations(scheduled.resolveLinks(topology).listLinks());
     BitSet openLinks = new BitSet();
     Optional<Safety> objection = Optional.empty();
     for (int index = 0; index < links.length; index++) {
@@ -96,6 +98,9 @@ final class DrainObserver {
               ? observeRemovedLink(query)
               : observeLink(query, links[index], counter, safeties.get(index)));
     }
+    if (observations.isEmpty()) {
+      observations.add(DrainObservation.NO_DRAIN);
+    }
     observations.set(0, observations.getFirst().withObjections(findObjections(objection)));
     return observations;
   }
@@ -110,13 +115,14 @@ final class DrainObserver {
             : Objects.requireNonNullElse(query.ignoredLinks(), knownFaults);
     DrainObservation result =
         new DrainObservation(
-            query.id(),
-            observeService(link),
-            annotator.isNamed(link),
-            isFaultConfirmed(topology.getLinkId(link)),
-            counter.countTraffic(link, ignoredLinks),
-            ignoredLinks,
-            safety);
+                query.id(),
+                observeService(link),
+                annotator.isNamed(link),
+                isFaultConfirmed(topology.getLinkId(link)),
+                counter.countTraffic(link, ignoredLinks),
+                ignoredLinks,
+                safety)
+            .withLocation(lifecycle.isLocated(link, counter.listReplacements(link)));
     long grantedMs = Objects.requireNonNullElse(query.grantedMs(), Long.MAX_VALUE);
     boolean hasLaterFault =
         lifecycle.listEvidence().stream()

@@ -3,6 +3,7 @@ package io.waveline.detector;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -25,10 +26,16 @@ public final class DrainSafety {
       this(isSafe, reason, true);
     }
 
-    public Advice mentionOpenDrains() {
-      return isSafe || !isConclusive
+    /** Adds to a refusal for {@code link} that it counts other links than a verdict does. */
+    public Advice mentionReservations(int link, BitSet scheduledLinks, BitSet reservedLinks) {
+      return mentionLinks(link, scheduledLinks, " Scheduled maintenance is counted.")
+          .mentionLinks(link, reservedLinks, " The open drains are counted.");
+    }
+
+    private Advice mentionLinks(int link, BitSet links, String sentence) {
+      return isSafe || links.stream().allMatch(other -> other == link)
           ? this
-          : new Advice(false, reason + " The open drains are counted.");
+          : new Advice(false, reason + sentence, isConclusive);
     }
 
     static Advice createInconclusive(String reason) {

@@ -97,7 +97,7 @@ final class DrainTrafficCounter {
   }
 
   /** Returns the other links from the lower end of {@code link} to the tier of its upper end. */
-  private IntStream listReplacements(int link) {
+  IntStream listReplacements(int link) {
     int device = topology.getSourceDevice(2 * link);
     int tier = topology.getTier(topology.getTargetDevice(2 * link));
     return IntStream.range(0, topology.getPortCount(device))

@@ -65,6 +65,10 @@ final class LoadProjection {
     }
   }
 
+  boolean hasUnavailableLinks(BitSet links) {
+    return unavailableLinks.equals(links);
+  }
+
   /** A switch in maintenance or with unknown routes may well keep its traffic. */
   private boolean hasReplacement(int link) {
     int device = topology.getSourceDevice(2 * link);
@@ -88,8 +92,9 @@ final class LoadProjection {
    * Requires that other links can replace it.
    *
    * @param remainder the start of a sentence that says which links remain
+   * @param isUnreported selects the members of bundles that may be down although nothing shows it
    */
-  Advice assessRemoval(int link, String remainder) {
+  Advice assessRemoval(int link, String remainder, IntPredicate isUnreported) {
     LinkLoads.Measurements measurements = loads.measurements;
     double own =
         Math.max(
@@ -141,7 +146,29 @@ final class LoadProjection {
             .or(() -> findOverload(farGains, utilizations, MAX_UTILIZATION, "at the far end"))
             .or(() -> assessWorstCase(link))
             .or(() -> unknownLoad)
+            .or(
+                () ->
+                    findOverload(
+                        replacementGains,
+                        other ->
+                            utilizations.applyAsDouble(other)
+                                * computeOutageFactor(other >> 1, link, isUnreported),
+                        1,
+                        "in a bundle whose members are not reported"))
             .orElse(advice);
+  }
+
+  /**
+   * Returns the factor by which the load of {@code cable} grows if one unreported sibling is down.
+   */
+  private double computeOutageFactor(int cable, int removedLink, IntPredicate isUnreported) {
+    int[] members =
+        Arrays.stream(topology.listRedundantLinks(cable))
+            .filter(member -> member != removedLink && !unavailableLinks.get(member))
+            .toArray();
+    return Arrays.stream(members).anyMatch(member -> member != cable && isUnreported.test(member))
+        ? members.length / (members.length - 1.0)
+        : 1;
   }
 
   private static Advice describeUnknownLoad(String subject) {

@@ -1,12 +1,15 @@
 package io.waveline.detector;
 
+import io.waveline.detector.CableUse.Proof;
 import io.waveline.detector.DrainSafety.Advice;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +26,9 @@ final class ReservedLinks {
    * @param isDown selects the cables that are out of service although routes include them
    * @param isDoubted selects the links that may work, but have an alarm or an advisory, are in
    *     maintenance or have unknown routes
-   * @param isWorking selects, among redundant cables, those that were seen working
+   * @param findProof gives, for a redundant cable, what shows that it works
    */
-  record LinkStates(IntPredicate isDown, IntPredicate isDoubted, IntPredicate isWorking) {}
+  record LinkStates(IntPredicate isDown, IntPredicate isDoubted, IntFunction<Proof> findProof) {}
 
   private final RoutingView routing;
   private final Topology topology;
@@ -35,7 +38,10 @@ final class ReservedLinks {
   private final BitSet doubtedLinks = new BitSet();
   private final BitSet links = new BitSet();
 
-  /** For the present {@link #links}, once it was needed. */
+  /** The links whose maintenance begins while a new grant is valid. */
+  private final BitSet scheduledLinks = new BitSet();
+
+  /** The latest projection, which most assessments share. */
   private @Nullable LoadProjection projection;
 
   ReservedLinks(RoutingView routing, LinkLoads.Measurements measurements, LinkStates states) {
@@ -60,40 +66,85 @@ final class ReservedLinks {
     for (int cable : topology.listRedundantLinks(link)) {
       if (!downLinks.get(cable) && states.isDown.test(cable)) {
         downLinks.set(cable);
-        projection = null;
       }
     }
   }
 
+  /** If {@code link} may be the last working member of its bundle, the bundle is reserved. */
   void reserveLink(int link) {
     addDownSiblings(link);
     links.set(link);
+    listUnreportedSiblings(link).forEach(links::set);
     projection = null;
   }
 
-  void clearReservations() {
+  /** Replaces the reservations with the links of a maintenance that has not begun. */
+  void resetReservations(IntStream newScheduledLinks) {
     links.clear();
+    scheduledLinks.clear();
+    newScheduledLinks.forEach(scheduledLinks::set);
+    scheduledLinks.stream().filter(topology::isHostLink).forEach(this::addDownSiblings);
     projection = null;
   }
 
   /** Ignores a reservation of {@code link} itself. */
   Advice assessDrain(int link) {
-    Advice advice = assessWithReservations(link);
-    return links.stream().anyMatch(other -> other != link) ? advice.mentionOpenDrains() : advice;
+    addDownSiblings(link);
+    return assessWithUnreportedSiblings(link).mentionReservations(link, scheduledLinks, links);
   }
 
-  private Advice assessWithReservations(int link) {
-    addDownSiblings(link);
+  /**
+   * Any sibling that nothing shows may be down. The drain must be safe if they all are, and if the
+   * slowest one alone carries the bundle's traffic.
+   */
+  private Advice assessWithUnreportedSiblings(int link) {
+    int[] siblings =
+        listUnreportedSiblings(link)
+            .filter(cable -> !downLinks.get(cable) && !links.get(cable))
+            .boxed()
+            .sorted(Comparator.comparingDouble(cable -> loads.getSpeedGbps(2 * cable)))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    Advice advice = assessWithout(link, Arrays.stream(siblings).skip(1));
+    if (siblings.length == 0 || (!advice.isSafe() && siblings.length == 1)) {
+      return advice;
+    }
+    if (advice.isSafe()) {
+      advice = assessWithout(link, Arrays.stream(siblings));
+    }
+    return advice.isSafe()
+        ? advice
+        : new Advice(
+            false,
+            "No record or port counter shows that its sibling %s works, so that does not count. %s"
+                .formatted(topology.getLinkId(siblings[siblings.length - 1]), advice.reason()),
+            /* isConclusive= */ false);
+  }
+
+  private IntStream listUnreportedSiblings(int link) {
+    return Arrays.stream(topology.listRedundantLinks(link))
+        .filter(cable -> cable != link && isUnreported(cable));
+  }
+
+  private boolean isUnreported(int cable) {
+    return states.findProof.apply(cable) == Proof.BUNDLE;
+  }
+
+  private Advice assessWithout(int link, IntStream assumedDownLinks) {
     BitSet lostLinks = (BitSet) downLinks.clone();
     lostLinks.or(links);
+    assumedDownLinks.forEach(lostLinks::set);
     BitSet unavailableLinks = (BitSet) lostLinks.clone();
     unavailableLinks.or(doubtedLinks);
+    unavailableLinks.or(scheduledLinks);
     DrainSafety safety = new DrainSafety(routing, link, unavailableLinks::get);
     Optional<Advice> routeAdvice = safety.assessRoutes();
     if (routeAdvice.isPresent()) {
       return routeAdvice.get();
     }
-    Advice advice = getProjection(unavailableLinks).assessRemoval(link, safety.describeRemainder());
+    Advice advice =
+        getProjection(unavailableLinks)
+            .assessRemoval(link, safety.describeRemainder(), this::isUnreported);
     return !advice.isSafe()
         ? advice
         : findLostPath(link, lostLinks, unavailableLinks)
@@ -102,7 +153,7 @@ final class ReservedLinks {
   }
 
   private LoadProjection getProjection(BitSet unavailableLinks) {
-    if (projection == null) {
+    if (projection == null || !projection.hasUnavailableLinks(unavailableLinks)) {
       projection = new LoadProjection(routing, loads, unavailableLinks, links);
     }
     return projection;
@@ -113,7 +164,7 @@ final class ReservedLinks {
     IntPredicate isAvoidable =
         other ->
             lostLinks.get(other)
-                || (doubtedLinks.get(other)
+                || (unavailableLinks.get(other)
                     && IntStream.of(loads.listLinks(topology.getSourceDevice(2 * other), 1))
                         .anyMatch(uplink -> !unavailableLinks.get(uplink >> 1)));
     return UpDownPaths.describeLostPath(
@@ -124,7 +175,7 @@ final class ReservedLinks {
   private Optional<Advice> findUnseenSibling(int link, BitSet unavailableLinks) {
     return Arrays.stream(topology.listRedundantLinks(link))
         .filter(cable -> cable != link && !unavailableLinks.get(cable))
-        .filter(states.isWorking.negate())
+        .filter(cable -> states.findProof.apply(cable) == Proof.NONE)
         .mapToObj(
             cable ->
                 Advice.createInconclusive(

@@ -2,10 +2,10 @@ package io.waveline.detector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.step.Localizer;
 import io.waveline.fabric.Topology;
 import io.waveline.window.Maintenance;
+import io.waveline.window.WindowMaintenance;
 import io.waveline.window.drain.Drain;
 import io.waveline.window.drain.Drain.Result;
 import io.waveline.window.drain.Drain.State;
@@ -29,6 +29,7 @@ final class DrainObserverTest {
 
   private final List<DrainProgress> drains = new ArrayList<>();
   private List<DrainObservation> observations = List.of();
+  private WindowMaintenance scheduled = WindowMaintenance.NONE;
   private long timeMs;
 
   @ParameterizedTest
@@ -143,7 +144,6 @@ final class DrainObserverTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "known-25", message = "The traffic recovered")
   void reportsNoRecoveryIfTheDrainOnlyAvoidsAnUnnamedFault() {
     Consumer<TestFabric.Flow> fault = TestFabric.slowLink("rack3-spine2");
     TestFabric fabric = new TestFabric();
@@ -159,6 +159,30 @@ final class DrainObserverTest {
 
     Drain.Outcome outcome = drain.toDrain().outcome();
     assertThat(outcome.result()).as(outcome.summary()).isNotEqualTo(Result.RECOVERED);
+  }
+
+  @Test
+  void objectsToTheAdviceAndRefusesIfMaintenanceIsScheduled() {
+    TestFabric fabric = startFabric();
+    scheduled =
+        WindowMaintenance.selectScheduledPeriods(
+            List.of(
+                new Maintenance("", null, "spine0", null, "test", 1, 2),
+                new Maintenance("", "rack1-spine1", null, null, "test", 1, 2)),
+            0,
+            2);
+    fabric.runWindows(8, TestFabric.slowLink(LINK));
+    assertThat(fabric.verdicts.getLast().details().links())
+        .anyMatch(link -> link.link().equals(LINK) && link.safeToDrain());
+    String objection = observations.getFirst().objections().get(LINK);
+
+    DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
+    fabric.runWindows(1, TestFabric.slowLink(LINK));
+
+    assertThat(drain.getState()).isEqualTo(State.REFUSED);
+    assertThat(objection)
+        .contains("only one healthy link", "Scheduled maintenance is counted.")
+        .isEqualTo(drain.toDrain().detail());
   }
 
   @Test
@@ -366,8 +390,9 @@ final class DrainObserverTest {
   private void advanceDrains(Localizer localizer) {
     timeMs = localizer.getResult().verdict().window().endMs();
     List<DrainProgress> open = drains.stream().filter(drain -> drain.getState().isOpen()).toList();
-    observations = localizer.observeDrains(open.stream().map(DrainProgress::toQuery).toList());
-    for (int index = 0; index < observations.size(); index++) {
+    observations =
+        localizer.observeDrains(open.stream().map(DrainProgress::toQuery).toList(), scheduled);
+    for (int index = 0; index < Math.min(open.size(), observations.size()); index++) {
       DrainProgress drain = open.get(index);
       DrainObservation observation = observations.get(index);
       if (drain.getState() != State.PENDING) {

@@ -432,7 +432,9 @@ class DrainSafetyTest {
   private static ReservedLinks createReservedLinks(
       RoutingView routing, IntPredicate isImpaired, LinkLoads.Measurements loads) {
     return new ReservedLinks(
-        routing, loads, new ReservedLinks.LinkStates(_ -> false, isImpaired, _ -> true));
+        routing,
+        loads,
+        new ReservedLinks.LinkStates(_ -> false, isImpaired, _ -> CableUse.Proof.CABLE));
   }
 
   private static Topology buildThreeTiers(int coreLinkCount) {

@@ -45,6 +45,21 @@ public final class WindowMaintenance {
     return endMsByTarget.isEmpty() ? NONE : new WindowMaintenance(endMsByTarget);
   }
 
+  /** Selects the {@code periods} that begin from {@code fromMs} to before {@code toMs}. */
+  public static WindowMaintenance selectScheduledPeriods(
+      Collection<Maintenance> periods, long fromMs, long toMs) {
+    SortedMap<MaintenanceTarget, Long> endMsByTarget = new TreeMap<>(MaintenanceTarget.ORDER);
+    periods.stream()
+        .filter(period -> period.startMs() >= fromMs)
+        .filter(period -> period.startMs() < Math.min(toMs, period.endMs()))
+        .forEach(period -> endMsByTarget.put(period.getTarget(), MaintainedLinks.ACTIVE));
+    return endMsByTarget.isEmpty() ? NONE : new WindowMaintenance(endMsByTarget);
+  }
+
+  public boolean isEmpty() {
+    return endMsByTarget.isEmpty();
+  }
+
   /** Resolves the names. A target that {@code topology} lacks has no effect. */
   public MaintainedLinks resolveLinks(Topology topology) {
     if (endMsByTarget.isEmpty()) {

@@ -73,7 +73,8 @@ public final class ClusterState {
   private final SkippedWindows skippedWindows = new SkippedWindows();
   private final MaintenanceLog maintenance = new MaintenanceLog();
   private final DrainLog drains =
-      new DrainLog(() -> getActiveAnalysisVersion() >= MIN_VERSION_WITH_DRAIN_OBJECTIONS);
+      new DrainLog(
+          () -> getActiveAnalysisVersion() >= MIN_VERSION_WITH_DRAIN_OBJECTIONS, maintenance);
   private final CommandFragments fragments = new CommandFragments();
   private final List<SnapshotPart> parts = List.of(archive, skippedWindows, maintenance, drains);
   private long firstWindowStartMs = NO_WINDOW;

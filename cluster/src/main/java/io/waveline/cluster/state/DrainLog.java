@@ -2,6 +2,7 @@ package io.waveline.cluster.state;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.window.WindowMaintenance;
 import io.waveline.window.drain.Drain;
 import io.waveline.window.drain.Drain.State;
 import io.waveline.window.drain.DrainObservation;
@@ -61,7 +62,10 @@ public final class DrainLog implements SnapshotPart {
   /** False while the cluster may have nodes of analysis version 11, or replays their entries. */
   private final BooleanSupplier isCurrentVersion;
 
-  DrainLog(BooleanSupplier isCurrentVersion) {
+  private final MaintenanceLog maintenance;
+
+  DrainLog(BooleanSupplier isCurrentVersion, MaintenanceLog maintenance) {
+    this.maintenance = maintenance;
     this.isCurrentVersion = isCurrentVersion;
   }
 
@@ -102,7 +106,19 @@ public final class DrainLog implements SnapshotPart {
             .filter(drain -> drain.isReserving(endMs))
             .map(drain -> drain.getRequest().target())
             .toList(),
+        selectScheduledMaintenance(endMs),
         objections);
+  }
+
+  /**
+   * Returns the maintenance that the window that ends at {@code endMs} lacks, and that begins while
+   * a grant of that window is valid. Such a grant can be given up to a timeout after the window.
+   */
+  public WindowMaintenance selectScheduledMaintenance(long endMs) {
+    return WindowMaintenance.selectScheduledPeriods(
+        maintenance.listPeriods(),
+        endMs,
+        endMs + DECISION_TIMEOUT_MS + DrainProgress.RESERVATION_MS);
   }
 
   public boolean hasPendingRequest() {

@@ -3,7 +3,6 @@ package io.waveline.cluster.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.state.RandomFabric.Cable;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.window.drain.Drain;
 import java.util.List;
@@ -20,7 +19,6 @@ final class DeadMemberDrainTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "unreported-members", message = "[GRANTED]")
   void claimsNoWorkingSiblingIfRecordsNameOnlyTheBundle() {
     assertClaimsNoWorkingSibling(/* reportsMembers= */ false);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.cluster.state.RandomFabric.Cable;
 import io.waveline.cluster.state.RandomFabric.Loads;
 import io.waveline.cluster.state.RandomFabric.Node;
+import io.waveline.cluster.state.RandomFabric.Trunk;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.window.drain.Drain;
 import java.util.ArrayList;
@@ -64,6 +65,73 @@ final class DrainGrantPropertyTest {
         addEvent(focus);
       }
     }
+  }
+
+  /** Each request follows the scheduling of a maintenance for a parallel cable. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void noGrantCausesHarmOnceAScheduledMaintenanceBegins(int seed) {
+    random = createRandom(seed);
+    fabric = new RandomFabric(random, 0.5);
+    run = new DrainRun(fabric, createRandom(-seed), SamplingMode.FLOW);
+    run.updateRoutes();
+    run.runWindows(12);
+    for (Node rack : fabric.racks.subList(0, 3)) {
+      List<Cable> uplinks =
+          rack.trunks.stream()
+              .filter(trunk -> trunk.upper.tier > 1)
+              .flatMap(trunk -> trunk.cables.stream())
+              .toList();
+      for (Cable cable : uplinks.subList(1, uplinks.size())) {
+        maintainedCables.add(cable);
+        run.scheduleMaintenance(cable.id());
+        Drain drain = run.requestDrain(uplinks.getFirst());
+        run.log.releaseDrain(new Command.ReleaseDrain(drain.id(), run.getTimeMs()));
+        if (drain.state() == Drain.State.GRANTED) {
+          assertThat(findHarm(uplinks.getFirst(), 1)).as(drain.detail()).isEmpty();
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 7})
+  void noGrantOfTheLastWorkingMemberCausesHarm(int seed) {
+    assertNoHarmBesideUnreportedMembers(seed, /* isSameBundle= */ true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 33, 36})
+  void noGrantFillsAnotherBundleWithUnreportedDeadMembers(int seed) {
+    assertNoHarmBesideUnreportedMembers(seed, /* isSameBundle= */ false);
+  }
+
+  /** All but the first member of a bundle are down, and no record shows it. */
+  private void assertNoHarmBesideUnreportedMembers(int seed, boolean isSameBundle) {
+    random = createRandom(seed);
+    fabric = new RandomFabric(random, 0.6);
+    run = new DrainRun(fabric, createRandom(-seed), SamplingMode.FLOW);
+    run.reportsMembers = false;
+    run.updateRoutes();
+    run.runWindows(12);
+    int requestCount = 0;
+    for (Cable cable : fabric.cables) {
+      for (Trunk trunk : cable.trunk().lower.trunks) {
+        run.downCables.clear();
+        run.downCables.addAll(trunk.cables.subList(1, trunk.cables.size()));
+        if ((trunk == cable.trunk()) == isSameBundle
+            && trunk.cables.size() > 1
+            && cable.equals(cable.trunk().cables.getFirst())
+            && !findHarm(cable, 1).isEmpty()) {
+          Drain drain = run.requestDrain(cable);
+          assertThat(drain.state())
+              .as("%s: %s", findHarm(cable, 1), drain.detail())
+              .isEqualTo(Drain.State.REFUSED);
+          requestCount++;
+        }
+      }
+    }
+    assertThat(requestCount).isPositive();
   }
 
   @ParameterizedTest

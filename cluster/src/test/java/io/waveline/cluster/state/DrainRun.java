@@ -56,7 +56,8 @@ final class DrainRun {
   /** By rack that exports in bursts: their period in windows. */
   final Map<Node, Integer> burstPeriods = new HashMap<>();
 
-  final DrainLog log = new ClusterState().getDrains();
+  private final ClusterState state = new ClusterState();
+  final DrainLog log = state.getDrains();
 
   /** Whether records have the ifindex of a bundle's member, and not of the bundle. */
   boolean reportsMembers = true;
@@ -145,6 +146,19 @@ final class DrainRun {
     maintenance.add(new Maintenance("", link, device, null, "test", startMs, startMs + 36_000_000));
   }
 
+  /** The maintenance begins in five minutes, and no window of the run has it. */
+  void scheduleMaintenance(String link) {
+    long startMs = getTimeMs() + 300_000;
+    state
+        .getMaintenance()
+        .startPeriod(
+            new Command.StartMaintenance(
+                new Maintenance(
+                    link + startMs, link, null, null, "test", startMs, startMs + 60_000)),
+            getTimeMs(),
+            _ -> {});
+  }
+
   /** Runs windows until the request is decided. */
   Drain requestDrain(Cable cable) {
     String id = "D" + ++requestCount;
@@ -176,7 +190,10 @@ final class DrainRun {
       }
       windowIndex++;
       long endMs = getTimeMs();
-      log.advanceWindow(localizer.observeDrains(log.listQueries(endMs)), endMs, endMs);
+      log.advanceWindow(
+          localizer.observeDrains(log.listQueries(endMs), log.selectScheduledMaintenance(endMs)),
+          endMs,
+          endMs);
       checkpoint = localizer.getResult().checkpoint();
       previousTopology = topology;
     }

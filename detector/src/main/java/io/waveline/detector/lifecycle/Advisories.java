@@ -42,6 +42,15 @@ public final class Advisories {
         .filter(device -> device != Topology.NONE && !topology.isHost(device));
   }
 
+  /** Returns whether an open advisory names {@code link}, and only links of {@code links}. */
+  boolean hasAdvisoryWithin(int link, BitSet links, Topology topology) {
+    return entries.stream()
+        .filter(advisory -> advisory.isOpen)
+        .filter(advisory -> advisory.subject.listLinks(topology).allMatch(links::get))
+        .anyMatch(
+            advisory -> advisory.subject.listLinks(topology).anyMatch(named -> named == link));
+  }
+
   /** Returns the links that the open advisories name. */
   BitSet findNamedLinks(Topology topology) {
     BitSet links = new BitSet();

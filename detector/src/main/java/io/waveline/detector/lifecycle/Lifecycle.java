@@ -238,6 +238,15 @@ public final class Lifecycle {
     return watchlist.hasOpenAlarm(link) || advisedLinks.get(link);
   }
 
+  /** Returns whether {@code link} has an alarm, or an advisory with only {@code parallelLinks}. */
+  public boolean isLocated(int link, IntStream parallelLinks) {
+    BitSet allowedLinks = new BitSet();
+    parallelLinks.forEach(allowedLinks::set);
+    allowedLinks.set(link);
+    return watchlist.hasOpenAlarm(link)
+        || watchlist.getAdvisories().hasAdvisoryWithin(link, allowedLinks, topology);
+  }
+
   /** Returns whether {@code link} is a sibling of a candidate, and is down or carries no flows. */
   public boolean isOutOfService(int link) {
     return topology.isRedundantLink(link)

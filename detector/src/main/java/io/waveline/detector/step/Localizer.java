@@ -13,6 +13,7 @@ import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
+import io.waveline.window.WindowMaintenance;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.drain.DrainObservation;
 import io.waveline.window.drain.DrainQuery;
@@ -174,8 +175,9 @@ public final class Localizer {
   }
 
   /** Requires {@link #isDone}. The result does not depend on whether this is called. */
-  public List<DrainObservation> observeDrains(List<DrainQuery> queries) {
-    return detector.observeDrains(queries);
+  public List<DrainObservation> observeDrains(
+      List<DrainQuery> queries, WindowMaintenance scheduled) {
+    return detector.observeDrains(queries, scheduled);
   }
 
   private WindowResult createResult(WindowCoverage coverage, Detection detection) {

@@ -23,19 +23,20 @@ record DrainStatus(@Nullable Boolean isSafe, String reason) {
     Topology topology = routing.getTopology();
     int link = topology.findLink(id);
     BitSet reservedLinks = reservations.findLinks(topology);
+    BitSet scheduledLinks = reservations.findScheduledLinks(topology);
     return new DrainSafety(
             routing,
             link,
-            other -> reservedLinks.get(other) || isImpaired.test(topology.getLinkId(other)))
+            other ->
+                reservedLinks.get(other)
+                    || scheduledLinks.get(other)
+                    || isImpaired.test(topology.getLinkId(other)))
         .assessRoutes()
         .map(
             advice ->
                 new DrainStatus(
                     advice.isSafe(),
-                    (reservedLinks.stream().anyMatch(other -> other != link)
-                            ? advice.mentionOpenDrains()
-                            : advice)
-                        .reason()))
+                    advice.mentionReservations(link, scheduledLinks, reservedLinks).reason()))
         .or(() -> explanation.flatMap(present -> readAdvice(present, reservations)))
         .orElse(
             new DrainStatus(
@@ -47,13 +48,15 @@ record DrainStatus(@Nullable Boolean isSafe, String reason) {
       LinkExplanation explanation, DrainReservations reservations) {
     String reason = explanation.drainReason();
     boolean isSafe = Boolean.TRUE.equals(explanation.safeToDrain());
-    if (reason == null || !isSafe || reservations.targets().isEmpty()) {
+    if (reason == null || !isSafe || reservations.isEmpty()) {
       return Optional.ofNullable(reason).map(present -> new DrainStatus(isSafe, present));
     }
     Map<String, String> objections = reservations.objections();
     return Optional.of(
         objections == null
-            ? new DrainStatus(null, "The latest window does not count all granted drains.")
+            ? new DrainStatus(
+                null,
+                "The latest window does not count all granted drains and scheduled maintenance.")
             : new DrainStatus(
                 !objections.containsKey(explanation.link()),
                 objections.getOrDefault(explanation.link(), reason)));

@@ -13,6 +13,8 @@ import io.waveline.fabric.TopologyBuilder;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.window.Maintenance;
+import io.waveline.window.WindowMaintenance;
 import io.waveline.window.drain.DrainTarget;
 import io.waveline.window.verdict.Evidence;
 import io.waveline.window.verdict.LinkExplanation;
@@ -40,6 +42,20 @@ class DrainStatusTest {
                   List.of())
               .withDrainSafety(true, "Three remain."));
 
+  private WindowMaintenance scheduled = WindowMaintenance.NONE;
+
+  @Test
+  void countsScheduledMaintenance() {
+    scheduled =
+        WindowMaintenance.selectScheduledPeriods(
+            List.of(new Maintenance("", "L1", null, null, "test", 1, 2)), 0, 2);
+
+    assertThat(assessLink(SAFE, null).isSafe()).isNull();
+    assertThat(assessLink(SAFE, Map.of("L0", "Too full.")).isSafe()).isFalse();
+    assertThat(assessLink(SAFE, Map.of(), "L2").reason())
+        .contains("only one healthy link", "Scheduled maintenance is counted.");
+  }
+
   @Test
   void followsTheVerdictUnlessGrantsChangeItsAdvice() {
     assertThat(assessLink(SAFE, null)).isEqualTo(new DrainStatus(true, "Three remain."));
@@ -58,7 +74,7 @@ class DrainStatusTest {
     assertThat(unexplained.reason()).doesNotContain("healthy");
   }
 
-  private static DrainStatus assessLink(
+  private DrainStatus assessLink(
       Optional<LinkExplanation> explanation,
       Map<String, String> objections,
       String... grantedLinks) {
@@ -83,6 +99,6 @@ class DrainStatusTest {
         "L0",
         _ -> false,
         explanation,
-        new DrainReservations(targets, objections));
+        new DrainReservations(targets, scheduled, objections));
   }
 }

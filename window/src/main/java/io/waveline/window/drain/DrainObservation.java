@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param safety present if the query was pending. It counts every granted drain, and every earlier
  *     pending one that this window found safe
  * @param hasLaterFault true if a fault that began after the grant slows flows of {@code traffic}
+ * @param isLocated whether the link has an alarm, or an advisory that names no links but its
+ *     replacements beside it. Absent before analysis version 13
  * @param objections present in the first observation of a window. By link that the verdict calls
  *     safe to drain: why it is not, once the drains are counted as they are for {@code safety}
  */
@@ -25,7 +27,12 @@ public record DrainObservation(
     List<String> ignoredLinks,
     @Nullable Safety safety,
     @Nullable Map<String, String> objections,
-    @Nullable Boolean hasLaterFault) {
+    @Nullable Boolean hasLaterFault,
+    @Nullable Boolean isLocated) {
+  /** Carries the objections of a window without drains. No drain has its id. */
+  public static final DrainObservation NO_DRAIN =
+      new DrainObservation("", Service.UNKNOWN, false, false, DrainTraffic.ZERO, List.of(), null);
+
   public DrainObservation(
       String id,
       Service service,
@@ -34,7 +41,7 @@ public record DrainObservation(
       DrainTraffic traffic,
       List<String> ignoredLinks,
       @Nullable Safety safety) {
-    this(id, service, isNamed, isFaultConfirmed, traffic, ignoredLinks, safety, null, null);
+    this(id, service, isNamed, isFaultConfirmed, traffic, ignoredLinks, safety, null, null, null);
   }
 
   public DrainObservation withObjections(Map<String, String> reasonByLink) {
@@ -47,12 +54,36 @@ public record DrainObservation(
         ignoredLinks,
         safety,
         reasonByLink,
-        hasLaterFault);
+        hasLaterFault,
+        isLocated);
+  }
+
+  public DrainObservation withLocation(boolean isFaultLocated) {
+    return new DrainObservation(
+        id,
+        service,
+        isNamed,
+        isFaultConfirmed,
+        traffic,
+        ignoredLinks,
+        safety,
+        objections,
+        hasLaterFault,
+        isFaultLocated);
   }
 
   public DrainObservation withLaterFault() {
     return new DrainObservation(
-        id, service, isNamed, isFaultConfirmed, traffic, ignoredLinks, safety, objections, true);
+        id,
+        service,
+        isNamed,
+        isFaultConfirmed,
+        traffic,
+        ignoredLinks,
+        safety,
+        objections,
+        true,
+        isLocated);
   }
 
   /** Whether the link carries traffic. */

@@ -22,6 +22,9 @@ public final class DrainProgress {
   /** A grant is counted for this long after it expires, since routes show a drain with a delay. */
   private static final long EXPIRY_MARGIN_MS = 120_000;
 
+  /** For this long after a grant, its link may go out of service. */
+  public static final long RESERVATION_MS = GRANT_VALIDITY_MS + EXPIRY_MARGIN_MS;
+
   /** The consecutive windows that show a drain or a return. Flows converge during them. */
   private static final int TRANSITION_WINDOW_COUNT = 3;
 
@@ -48,6 +51,9 @@ public final class DrainProgress {
 
   /** True if a window of {@link #after} had {@link DrainObservation#hasLaterFault}. */
   private @Nullable Boolean hasLaterFault;
+
+  /** Whether a window of {@link #before} had {@link DrainObservation#isLocated}, if any says. */
+  private @Nullable Boolean wasLocated;
 
   /** True if the grant was released after the drain had ended. */
   private @Nullable Boolean isGrantReleased;
@@ -80,7 +86,7 @@ public final class DrainProgress {
         : state != State.RELEASED
             && state != State.EXPIRED
             && isGrantReleased == null
-            && isGrantedAfter(timeMs - GRANT_VALIDITY_MS - EXPIRY_MARGIN_MS);
+            && isGrantedAfter(timeMs - RESERVATION_MS);
   }
 
   public void releaseGrant() {
@@ -137,7 +143,7 @@ public final class DrainProgress {
     Service service = observation.service();
     Service nextService = state == State.DRAINED ? Service.IN_SERVICE : Service.OUT_OF_SERVICE;
     transitionWindowCount = service == nextService ? transitionWindowCount + 1 : 0;
-    boolean isExpired = !isGrantedAfter(observedMs - GRANT_VALIDITY_MS - EXPIRY_MARGIN_MS);
+    boolean isExpired = !isGrantedAfter(observedMs - RESERVATION_MS);
     if (service == Service.NOT_IN_INVENTORY) {
       if (isExpired) {
         changeState(State.RELEASED, "The link is no longer in the inventory.");
@@ -173,12 +179,18 @@ public final class DrainProgress {
     } else if (outcome == null) {
       after = after.addTraffic(observation.traffic());
       hasLaterFault = hasLaterFault != null ? hasLaterFault : observation.hasLaterFault();
-      outcome = createVerifier().assessDrain(after, hasLaterFault != null).orElse(null);
+      outcome =
+          createVerifier()
+              .assessDrain(after, hasLaterFault != null, Boolean.FALSE.equals(wasLocated))
+              .orElse(null);
     }
   }
 
   private void addEarlierTraffic(DrainObservation observation) {
     wasNamed |= observation.isNamed();
+    if (!Boolean.TRUE.equals(wasLocated)) {
+      wasLocated = observation.isLocated();
+    }
     before = before.addTraffic(observation.traffic());
   }
 

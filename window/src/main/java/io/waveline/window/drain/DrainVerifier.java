@@ -75,17 +75,31 @@ final class DrainVerifier {
         && isHealthy(before.link(), before.link().getExpectedRate(band), MAX_HEALTHY_EXCESS);
   }
 
-  /** {@code hasLaterFault} is whether another fault has added slow flows to {@code drained}. */
-  Optional<Outcome> assessDrain(DrainTraffic drained, boolean hasLaterFault) {
+  /**
+   * @param hasLaterFault whether another fault has added slow flows to {@code drained}
+   * @param mayBeElsewhere whether the link's slow flows may have been those of a link in series,
+   *     which the drain has routed them around
+   */
+  Optional<Outcome> assessDrain(
+      DrainTraffic drained, boolean hasLaterFault, boolean mayBeElsewhere) {
     return compareTraffic(drained)
         .map(
-            outcome ->
-                hasLaterFault && outcome.undoAdvised()
-                    ? createOutcome(
-                        Result.INCONCLUSIVE,
-                        "Another fault began after the grant, and may be what slows the traffic.",
-                        drained.sumCounts())
-                    : outcome);
+            outcome -> {
+              if (hasLaterFault && outcome.undoAdvised()) {
+                return createOutcome(
+                    Result.INCONCLUSIVE,
+                    "Another fault began after the grant, and may be what slows the traffic.",
+                    drained.sumCounts());
+              }
+              boolean hasHelped =
+                  outcome.result() == Result.RECOVERED || outcome.result() == Result.IMPROVED;
+              return mayBeElsewhere && hasHelped
+                  ? createOutcome(
+                      Result.INCONCLUSIVE,
+                      "Fewer flows are slow, but the fault was not located, and may be on another link that they no longer cross.",
+                      drained.sumCounts())
+                  : outcome;
+            });
   }
 
   private Optional<Outcome> compareTraffic(DrainTraffic drained) {

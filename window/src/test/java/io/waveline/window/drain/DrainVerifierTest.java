@@ -51,7 +51,7 @@ final class DrainVerifierTest {
                             0,
                             4 * recordCount,
                             laterRate,
-                            drained -> verifier.assessDrain(drained, false))
+                            drained -> verifier.assessDrain(drained, false, false))
                         .result())
             .toList();
 

@@ -15,6 +15,7 @@ import io.waveline.detector.step.WindowResult;
 import io.waveline.storage.segment.SegmentContent;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
+import io.waveline.window.WindowMaintenance;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.drain.DrainObservation;
 import io.waveline.window.drain.DrainQuery;
@@ -330,13 +331,14 @@ final class StepRunner {
     }
 
     window.logProgress("summary", summaries.stream().mapToLong(summary -> summary.length).sum());
-    List<DrainQuery> drains =
-        services.state().getDrains().listQueries(window.getStartMs() + Windows.LENGTH_MS);
+    long endMs = window.getStartMs() + Windows.LENGTH_MS;
+    List<DrainQuery> drains = services.state().getDrains().listQueries(endMs);
+    WindowMaintenance scheduled = services.state().getDrains().selectScheduledMaintenance(endMs);
     offload(
         window.getStartMs(),
         () -> {
           step.accept(summaries);
-          return observeDrains(step, drains);
+          return observeDrains(step, drains, scheduled);
         },
         observations -> {
           window.setDrainObservations(observations);
@@ -345,9 +347,10 @@ final class StepRunner {
   }
 
   /** A failure must not count as one of the step, or a drain could change the window's verdict. */
-  private static List<DrainObservation> observeDrains(Localizer step, List<DrainQuery> drains) {
+  private static List<DrainObservation> observeDrains(
+      Localizer step, List<DrainQuery> drains, WindowMaintenance scheduled) {
     try {
-      return step.isDone() ? step.observeDrains(drains) : List.of();
+      return step.isDone() ? step.observeDrains(drains, scheduled) : List.of();
     } catch (RuntimeException failure) {
       LOG.error("cannot observe the {} open drains", drains.size(), failure);
       return List.of();

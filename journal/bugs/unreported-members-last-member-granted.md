@@ -1,0 +1,17 @@
+# unreported-members: the last working member of a bundle was granted
+
+**Found by** a model reviewing the tests of the drain fixes.
+
+**How it showed.** If neither records nor port counters show a bundle's members, a grant said "The bundle would keep 1 of its 2 links" although the other member was down. For a host's bundle, the drain disconnected the host.
+
+**Cause.** `CableUse` took traffic on the bundle as proof that each member works.
+
+**Fix.** That traffic proves only that some member works. `ReservedLinks` assesses the drain with all unreported siblings down, and with only the slowest one working. Both must be safe, and a grant reserves the whole bundle.
+
+The new test then showed the same mistake in the bundles that take the traffic: on 3 of 38 fabrics, a grant filled a bundle with a dead member, in one case from 85% to 106%. Such a bundle must now stay within 100% with one member down. With that check, 100 further fabrics (seeds 1000 to 1099) had no harmful grant.
+
+**Tests.** `DeadMemberDrainTest`, and in `DrainGrantPropertyTest`, `noGrantOfTheLastWorkingMemberCausesHarm` and `noGrantFillsAnotherBundleWithUnreportedDeadMembers`. Each seed of them failed before its fix.
+
+**Cost.** The members of a host's bundle need records that name them, or port counters. On 25 healthy fabrics (seeds 1000 to 1024), 3 of 217 safe requests are refused for an unreported sibling, under either kind of sampling. In all, 5 and 4 of the 217 are refused.
+
+**What remains.** Two or more dead members of another unreported bundle, or a dead member further along the way, still count as capacity. The records are equal with and without them. Assuming that every such bundle has a single member would refuse any drain near a bundle of eight that is over an eighth full.
