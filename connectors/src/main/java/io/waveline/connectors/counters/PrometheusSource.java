@@ -1,5 +1,8 @@
 package io.waveline.connectors.counters;
 
+import java.util.TreeMap;
+import java.util.Collections;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.waveline.common.Json;
@@ -17,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -75,10 +77,7 @@ final class PrometheusSource implements CounterSource {
             Collectors.toMap(this::getTarget, series -> Math.round(1000 * series.parseValue())));
   }
 
-  /**
-   * One query sees each scrape entirely or not at all. Of several jobs or collectors that scrape a
-   * port, the latest counts.
-   */
+  /** One query sees each scrape entirely or not at all. */
   @Override
   public List<PortSample> readSamples(List<String> targets, long timeMs) throws IOException {
     String matchers = schema.targetLabel() + "=~" + quoteAlternatives(targets) + labelMatchers;
@@ -92,7 +91,7 @@ final class PrometheusSource implements CounterSource {
                     matchers,
                     TIME_LABEL),
             timeMs);
-    Map<List<String>, Map<String, Double>> valuesByScrape = new HashMap<>();
+    Map<List<String>, Map<String, Double>> valuesByScrape = new TreeMap<>(Comparators.lexicographical(Comparator.<String>naturalOrder()));
     for (Series series : result) {
       Map<String, String> labels = series.metric();
       valuesByScrape
@@ -101,7 +100,7 @@ final class PrometheusSource implements CounterSource {
               labels.containsKey(TIME_LABEL) ? TIME_LABEL : labels.getOrDefault("__name__", ""),
               series.parseValue());
     }
-    Map<List<String>, PortSample> samples = new HashMap<>();
+    Map<List<String>, List<PortSample>> samplesByPort = new HashMap<>();
     valuesByScrape.forEach(
         (key, valuesByName) -> {
           Map<PortMetric, Double> values = new EnumMap<>(PortMetric.class);
@@ -116,21 +115,34 @@ final class PrometheusSource implements CounterSource {
           values.values().removeIf(value -> !Double.isFinite(value) || value < 0);
           Double timeS = valuesByName.get(TIME_LABEL);
           if (timeS != null) {
-            samples.merge(
-                key.subList(0, 3),
+            samplesByPort.computeIfAbsent(key.subList(0, 3), _ -> new ArrayList<>()).add(
                 new PortSample(
-                    key.get(0), key.get(1), key.get(2), Math.round(1000 * timeS), values),
-                BinaryOperator.maxBy(Comparator.comparingLong(PortSample::timeMs)));
+                    key.get(0), key.get(1), key.get(2), Math.round(1000 * timeS), values));
           }
         });
-    listAmbiguousPorts(result, timeMs).forEach(samples::remove);
-    return List.copyOf(samples.values());
+    listAmbiguousPorts(result, timeMs).forEach(samplesByPort::remove);
+    return samplesByPort.values().stream().map(this::selectSample).toList();
   }
 
-  /** Returns the target, the port's ifindex and name, the job and the instance. */
+  /**
+   * Selects among a port's scrapes, which are sorted by their keys. A collector serves its cached
+   * sample, so a later scrape of another one can have older counters. The first collector therefore
+   * counts for as long as it is scraped, and redundant connectors agree on it.
+   */
+  private PortSample selectSample(List<PortSample> samples) {
+    PortSample latest = Collections.max(samples, Comparator.comparingLong(PortSample::timeMs));
+    return collectorLabels.isEmpty()
+        ? latest
+        : samples.stream()
+            .filter(sample -> latest.timeMs() - sample.timeMs() <= CounterPoller.MAX_AGE_MS)
+            .findFirst()
+            .orElseThrow();
+  }
+
+  /** Returns the target, the port's ifindex and name, the job, and the labels of the collector. */
   private List<String> getScrapeKey(Series series) {
-    return Stream.of(
-            schema.targetLabel(), schema.ifindexLabel(), schema.nameLabel(), "job", "instance")
+    return Stream.concat(Stream.of(
+            schema.targetLabel(), schema.ifindexLabel(), schema.nameLabel(), "job", "instance"), collectorLabels.stream().sorted())
         .map(label -> series.metric().getOrDefault(label, ""))
         .toList();
   }

@@ -102,7 +102,7 @@ class CounterConnectorTest {
     "GNMIC, site, false",
     "SNMP_EXPORTER, instance, false"
   })
-  void readsTheLatestScrapeOfRedundantCollectorsButNotOfTwoDevices(
+  void readsTheFirstOfRedundantCollectorsButNoneOfTwoDevices(
       MetricSchema.Preset preset, String label, boolean isRedundant) throws IOException {
     serveSeries(
         Stream.of("990", "995")
@@ -133,9 +133,31 @@ class CounterConnectorTest {
             warnings::add)) {
       assertThat(source.readSamples(List.of("leaf"), 1_000_000))
           .map(CounterSource.PortSample::timeMs)
-          .isEqualTo(isRedundant ? List.of(995_000L) : List.of());
+          .isEqualTo(isRedundant ? List.of(990_000L) : List.of());
     }
     assertThat(warnings).hasSize(isRedundant ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"995, 990, 995", "990, 995, 990", "930, 995, 995"})
+  void staysWithOneCollectorUntilItsScrapesEnd(int firstS, int secondS, long expectedS)
+      throws IOException {
+    String series =
+        """
+        {"metric":{"waveline_time":"1","instance":"%s","job":"j","source":"leaf"},"value":[0,"%d"]}
+        """;
+    serveSeries(series.formatted("b", secondS), series.formatted("a", firstS));
+    String url = config.prometheus().getFirst().url();
+    try (PrometheusSource source =
+        new PrometheusSource(
+            new PrometheusConfig(
+                url, null, null, MetricSchema.Preset.GNMIC, null, "source", null, null),
+            configFile,
+            _ -> {})) {
+      assertThat(source.readSamples(List.of("leaf"), 1_000_000))
+          .map(CounterSource.PortSample::timeMs)
+          .containsExactly(1000 * expectedS);
+    }
   }
 
   private static String formatScrape(String instance, String job, String site, int timeS) {
