@@ -53,6 +53,11 @@ final class AlarmAnnotator {
     return isNamed.test(link);
   }
 
+  /** Returns whether the window attributes the slow flows of {@code link} to its load. */
+  boolean isCongested(int link) {
+    return loads.isCongested().test(link);
+  }
+
   boolean isLoadKnown(int link) {
     return loads.isKnown().test(link);
   }

@@ -1,6 +1,7 @@
 package io.waveline.detector;
 
 import io.waveline.detector.lifecycle.Lifecycle;
+import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.Observation;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.TransitSearch;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -113,23 +115,72 @@ final class DrainObserver {
         query.state() == Drain.State.RETURNED
             ? knownFaults
             : Objects.requireNonNullElse(query.ignoredLinks(), knownFaults);
+    long grantedMs = Objects.requireNonNullElse(query.grantedMs(), Long.MAX_VALUE);
+    DrainTraffic traffic = counter.countTraffic(link, ignoredLinks);
+    if (isDisturbed(query.state(), link, grantedMs, counter, traffic)) {
+      traffic = DrainTraffic.UNCOUNTED_WINDOW;
+    }
     DrainObservation result =
         new DrainObservation(
                 query.id(),
                 observeService(link),
                 annotator.isNamed(link),
                 isFaultConfirmed(topology.getLinkId(link)),
-                counter.countTraffic(link, ignoredLinks),
+                traffic,
                 ignoredLinks,
                 safety)
             .withLocation(lifecycle.isLocated(link, counter.listReplacements(link)));
-    long grantedMs = Objects.requireNonNullElse(query.grantedMs(), Long.MAX_VALUE);
     boolean hasLaterFault =
         lifecycle.listEvidence().stream()
             .filter(evidence -> getOnsetMs.applyAsLong(evidence.link) > grantedMs)
             .map(evidence -> topology.getLinkId(evidence.link))
             .anyMatch(fault -> knownFaults.contains(fault) && !ignoredLinks.contains(fault));
-    return hasLaterFault ? result.withLaterFault() : result;
+    return hasLaterFault ? result.withLaterFault(true) : result;
+  }
+
+  /**
+   * Returns whether an event that is no fault, such as an incast or a slow service, slows the flows
+   * by which a drain or a return is judged. A drain cannot cause one at a host, but it can congest
+   * other links, so only their congestion after the return counts as such an event.
+   */
+  private boolean isDisturbed(
+      Drain.State state,
+      int link,
+      long grantedMs,
+      DrainTrafficCounter counter,
+      DrainTraffic traffic) {
+    boolean isReturned = state == Drain.State.RETURNED;
+    if (!isReturned && state != Drain.State.DRAINED) {
+      return false;
+    }
+    BitSet judgedLinks = new BitSet();
+    (isReturned ? IntStream.of(link) : counter.listReplacements(link)).forEach(judgedLinks::set);
+    Stream<WindowEvidence> events =
+        lifecycle.listEvidence().stream()
+            .filter(event -> !annotator.isNamed(event.link))
+            .filter(
+                event ->
+                    (isReturned && annotator.isCongested(event.link))
+                        || (topology.isHostLink(event.link)
+                            && event.link != link
+                            && !judgedLinks.get(event.link)
+                            && isOwnCause(event.link)
+                            && getOnsetMs.applyAsLong(event.link) > grantedMs));
+    return DrainTrafficCounter.countSlowFlows(events, judgedLinks)
+        > DrainTrafficCounter.MAX_AMBIGUOUS_SHARE
+            * (isReturned ? traffic.link() : traffic.replacements()).recordCount();
+  }
+
+  /**
+   * Returns whether the verdict reports {@code link}, and no other link explains its slow flows.
+   */
+  private boolean isOwnCause(int link) {
+    return annotator.isCongested(link)
+        || detection.details().links().stream()
+            .anyMatch(
+                explanation ->
+                    explanation.link().equals(topology.getLinkId(link))
+                        && explanation.status() != LinkExplanation.Status.EXPLAINED);
   }
 
   /** Assesses again, with the reservations, each link that the verdict calls safe to drain. */

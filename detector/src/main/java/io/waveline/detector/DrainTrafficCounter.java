@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Counts one window's flows on drained links and on their replacements.
@@ -29,7 +30,7 @@ import java.util.stream.IntStream;
  */
 final class DrainTrafficCounter {
   /** A window does not count if more of its records are slow flows that may cross a known fault. */
-  private static final double MAX_AMBIGUOUS_SHARE = 0.01;
+  static final double MAX_AMBIGUOUS_SHARE = 0.01;
 
   /**
    * A slow flow of a counted link that crosses {@code cause} with {@code probability}.
@@ -108,6 +109,33 @@ final class DrainTrafficCounter {
         .map(egress -> egress >> 1);
   }
 
+  /** Returns the records of {@code links} among the slow flows of {@code causes}. */
+  static double countSlowFlows(Stream<WindowEvidence> causes, BitSet links) {
+    return causes
+        .flatMapToDouble(
+            cause ->
+                cause.getCrossingFlows().stream()
+                    .distinct()
+                    .map(flow -> flow.record)
+                    .filter(flow -> isSampled(flow, cause))
+                    .mapToDouble(flow -> sumWeights(flow, links) / cause.fractions[flow.getBand()]))
+        .reduce(0, Double::sum);
+  }
+
+  private static boolean isSampled(OutlierFlow flow, WindowEvidence cause) {
+    return flow.hash() < cause.fractions[flow.getBand()] * OutlierFlow.HASH_RANGE;
+  }
+
+  private static double sumWeights(OutlierFlow flow, BitSet links) {
+    int[] hops = flow.hops();
+    return IntStream.range(0, hops.length)
+            .filter(index -> hops[index] % LinkCounts.CHANNEL_COUNT < 2)
+            .filter(index -> links.get(hops[index] / LinkCounts.CHANNEL_COUNT))
+            .map(index -> flow.weights()[index])
+            .sum()
+        / (double) LinkRows.FULL_WEIGHT;
+  }
+
   DrainTraffic countTraffic(int link, List<String> ignoredLinks) {
     if (observation.hidesRecovery(link)) {
       return DrainTraffic.ZERO;
@@ -131,7 +159,7 @@ final class DrainTrafficCounter {
             .mapToDouble(outlier -> (1 - outlier.probability) * outlier.count)
             .sum();
     return ambiguousCount > MAX_AMBIGUOUS_SHARE * replacementCounts.recordCount()
-        ? new DrainTraffic(FlowCounts.ZERO, FlowCounts.ZERO, 1)
+        ? DrainTraffic.UNCOUNTED_WINDOW
         : new DrainTraffic(countFlows(link, isCounted), replacementCounts, 1);
   }
 
@@ -145,7 +173,7 @@ final class DrainTrafficCounter {
           || hops[index] % LinkCounts.CHANNEL_COUNT >= 2
           || observation.maskedLinks().get(link)
           || (!flow.isMasked() && isNamed.test(link))
-          || flow.hash() >= cause.fractions[flow.getBand()] * OutlierFlow.HASH_RANGE) {
+          || !isSampled(flow, cause)) {
         continue;
       }
       long causeCount =

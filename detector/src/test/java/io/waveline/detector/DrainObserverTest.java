@@ -110,6 +110,27 @@ final class DrainObserverTest {
   }
 
   @Test
+  void confirmsTheRecoveryAfterAnIncastThatFollowsTheDrain() {
+    Consumer<TestFabric.Flow> fault = TestFabric.slowLink(LINK);
+    TestFabric fabric = startFabric().runWindows(8, fault);
+    DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
+    fabric.runWindows(4, fault);
+
+    drainLink(fabric);
+    fabric.runWindows(2, TestFabric.HEALTHY);
+    for (int window = 0; window < 10; window++) {
+      for (int sender = 0; sender < 200; sender++) {
+        fabric.extraFlows.add(fabric.new Flow(12 + sender % 18, 7));
+      }
+      fabric.runWindows(1, TestFabric.slowFlows(flow -> flow.destination == 7));
+    }
+    fabric.runWindows(12, TestFabric.HEALTHY);
+
+    Drain.Outcome outcome = drain.toDrain().outcome();
+    assertThat(outcome.result()).as(outcome.summary()).isEqualTo(Result.RECOVERED);
+  }
+
+  @Test
   void advisesNoUndoWhenAnotherFaultBeginsAfterTheDrain() {
     Consumer<TestFabric.Flow> fault = TestFabric.slowLink(LINK);
     TestFabric fabric = startFabric().runWindows(8, fault);

@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Activates a newer analysis version while this node leads, and refuses a process that starts with
  * an older one. A process that was ready before the activation continues to vote and to store
- * copies, because the others may be a bare majority.
+ * copies, because the others may be a bare majority. The new rules of the log therefore wait until
+ * every member has the version.
  */
 public final class AnalysisVersions {
   private static final Logger LOG = LoggerFactory.getLogger(AnalysisVersions.class);
@@ -58,9 +59,25 @@ public final class AnalysisVersions {
       }
     }
     int majorityVersion = findMajorityVersion();
-    if (majorityVersion > activeVersion && stateLog.getState().hasTopology() && !proposing) {
-      proposeActivation(majorityVersion);
+    if (proposing || !stateLog.getState().hasTopology()) {
+      return;
     }
+    if (majorityVersion > activeVersion) {
+      LOG.info("activating analysis version {}, which a majority runs", majorityVersion);
+      proposeActivation(new Command.ActivateAnalysis(majorityVersion));
+    } else if (stateLog.getState().getLogVersion() < activeVersion
+        && isRunByAllMembers(activeVersion)) {
+      LOG.info("the upgrade to analysis version {} is complete", activeVersion);
+      proposeActivation(new Command.ActivateLog(activeVersion));
+    }
+  }
+
+  /** A member that seems down may be an older process behind a partition. False on a follower. */
+  private boolean isRunByAllMembers(int version) {
+    return membership.getLiveMembers().orElse(List.of()).stream()
+            .filter(live -> live.analysisVersion() >= version)
+            .count()
+        == membership.getMembers().size();
   }
 
   /** Returns the highest version that a majority of the voters has reached; 0 on a follower. */
@@ -74,11 +91,10 @@ public final class AnalysisVersions {
         .orElse(0);
   }
 
-  private void proposeActivation(int version) {
-    LOG.info("activating analysis version {}, which a majority runs", version);
+  private void proposeActivation(Command activation) {
     proposing = true;
     stateLog.propose(
-        new Command.ActivateAnalysis(version),
+        activation,
         _ ->
             loop.schedule(
                 RETRY_DELAY_MS,

@@ -49,7 +49,9 @@ public final class ClusterState {
 
   private static final int MIN_VERSION_WITH_CONFIRMED_ALARMS = 8;
   private static final int MIN_VERSION_WITH_FEED_ASSIGNMENTS = 10;
-  private static final int MIN_VERSION_WITH_DRAIN_OBJECTIONS = 12;
+
+  /** Up to this version, {@link Command.ActivateAnalysis} also activated the rules of the log. */
+  private static final int MAX_VERSION_WITHOUT_LOG_ACTIVATION = 12;
 
   private final List<Runnable> listeners = new ArrayList<>();
   private final Timeline<ContentHash> topologies = new Timeline<>();
@@ -72,9 +74,7 @@ public final class ClusterState {
   private final WindowGaps gaps = new WindowGaps();
   private final SkippedWindows skippedWindows = new SkippedWindows();
   private final MaintenanceLog maintenance = new MaintenanceLog();
-  private final DrainLog drains =
-      new DrainLog(
-          () -> getActiveAnalysisVersion() >= MIN_VERSION_WITH_DRAIN_OBJECTIONS, maintenance);
+  private final DrainLog drains = new DrainLog(this::getLogVersion, maintenance);
   private final CommandFragments fragments = new CommandFragments();
   private final List<SnapshotPart> parts = List.of(archive, skippedWindows, maintenance, drains);
   private long firstWindowStartMs = NO_WINDOW;
@@ -84,6 +84,9 @@ public final class ClusterState {
   private boolean attemptFenced;
   private long changeCount;
   private long largeRouteBytes;
+
+  /** The version of the latest {@link Command.ActivateLog}, or 0. */
+  private int activatedLogVersion;
 
   /** Counts the fences that this process has applied. It is no part of the replicated state. */
   private long fenceCount;
@@ -170,6 +173,17 @@ public final class ClusterState {
   /** Returns the version that a node needs for a role in the windows that are not committed. */
   public int getActiveAnalysisVersion() {
     return getAnalysisVersion(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the analysis version that every member has. Older members go on applying the log after
+   * a majority has activated a version, so new commands, snapshot parts and effects of commands
+   * depend on this one. No member of a history is older than its first version.
+   */
+  public int getLogVersion() {
+    return analysisVersions.getVersionsFrom(Long.MIN_VALUE).values().stream()
+        .filter(version -> version <= MAX_VERSION_WITHOUT_LOG_ACTIVATION)
+        .reduce(Math.max(activatedLogVersion, getAnalysisVersion(Long.MIN_VALUE)), Math::max);
   }
 
   public long getRoutingWatermarkMs() {
@@ -405,6 +419,10 @@ public final class ClusterState {
       case Command.ActivateAnalysis activate ->
           activate.version() > getActiveAnalysisVersion()
               && setVersion(analysisVersions, Command.NEXT_WINDOW, activate.version());
+      case Command.ActivateLog activate -> {
+        activatedLogVersion = Math.max(activatedLogVersion, activate.version());
+        yield true;
+      }
       case Command.Restore restore -> restoreBackup(restore);
       case Command.StartAttempt start -> startAttempt(start);
       case Command.RegisterSender register -> {
@@ -475,6 +493,8 @@ public final class ClusterState {
     advisories.getOffsets().writeTo(writer);
     writer.writeVarLong(restoreMs).writeVarLong(changeCount).writeVarLong(largeRouteBytes);
     SnapshotPart.writeParts(parts, writer);
+    // An earlier release refuses an unknown part, but ignores further bytes.
+    writer.writeVarLong(activatedLogVersion);
     return new BinaryWriter()
         .writeByte(SNAPSHOT_FORMAT_VERSION)
         .writeBytes(Compression.compress(writer.toByteArray()))
@@ -519,6 +539,7 @@ public final class ClusterState {
     if (version > 3) {
       SnapshotPart.restoreParts(parts, reader);
     }
+    activatedLogVersion = reader.getRemaining() > 0 ? reader.readVarInt() : 0;
   }
 
   long getWindowStartMs(long windowIndex) {

@@ -52,6 +52,9 @@ public sealed interface Command {
    */
   record ActivateAnalysis(int version) implements Command {}
 
+  /** Raises {@link ClusterState#getLogVersion}. Requires that every member has {@code version}. */
+  record ActivateLog(int version) implements Command {}
+
   /**
    * Initializes the cluster from a {@link Backup}. Refused if there is a topology. Attempts,
    * offsets, sequence numbers and advisory ids continue above {@code timeMs}, the Unix time of the

@@ -38,6 +38,7 @@ final class CommandCodec {
   private static final int ACTIVATE_ANALYSIS = 20;
   private static final int RESTORE = 21;
   private static final int CHANGE_AT_REVISION = 22;
+  private static final int ACTIVATE_LOG = 23;
   private static final int COMMIT_GAP = 30;
   private static final int SKIP_WINDOWS = 60;
   private static final int FRAGMENT = 31;
@@ -152,6 +153,8 @@ final class CommandCodec {
       }
       case Command.ActivateAnalysis activate ->
           writer.writeByte(ACTIVATE_ANALYSIS).writeVarLong(activate.version());
+      case Command.ActivateLog activate ->
+          writer.writeByte(ACTIVATE_LOG).writeVarLong(activate.version());
       case Command.Restore restore ->
           writer
               .writeByte(RESTORE)
@@ -263,6 +266,7 @@ final class CommandCodec {
               reader.readBoolean(),
               reader.readBytes());
       case ACTIVATE_ANALYSIS -> new Command.ActivateAnalysis(reader.readVarInt());
+      case ACTIVATE_LOG -> new Command.ActivateLog(reader.readVarInt());
       case RESTORE ->
           new Command.Restore(
               reader.readBytes(),

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,6 +39,12 @@ public final class DrainLog implements SnapshotPart {
 
   private static final long BUDGET_PERIOD_MS = 3_600_000;
 
+  /** The log version that added objections, later faults, timeouts and released grants. */
+  private static final int MIN_VERSION_WITH_OBJECTIONS = 12;
+
+  /** The log version that added located faults, and the expiry of grants in a replay. */
+  private static final int MIN_VERSION_WITH_LOCATIONS = 13;
+
   /** In the order of their requests. */
   private final Map<String, DrainProgress> drainById = new LinkedHashMap<>();
 
@@ -59,14 +65,17 @@ public final class DrainLog implements SnapshotPart {
   /** The {@link DrainObservation#objections} of the latest window, if it counted every grant. */
   private @Nullable Map<String, String> objections;
 
-  /** False while the cluster may have nodes of analysis version 11, or replays their entries. */
-  private final BooleanSupplier isCurrentVersion;
+  private final IntSupplier getLogVersion;
 
   private final MaintenanceLog maintenance;
 
-  DrainLog(BooleanSupplier isCurrentVersion, MaintenanceLog maintenance) {
+  DrainLog(IntSupplier getLogVersion, MaintenanceLog maintenance) {
     this.maintenance = maintenance;
-    this.isCurrentVersion = isCurrentVersion;
+    this.getLogVersion = getLogVersion;
+  }
+
+  private boolean hasLogVersion(int version) {
+    return getLogVersion.getAsInt() >= version;
   }
 
   /** Returns the drains whose latest change is after {@code offset}, in the order of those. */
@@ -127,7 +136,8 @@ public final class DrainLog implements SnapshotPart {
 
   /** Returns whether {@link Command.RefuseOverdueDrains} would refuse a request. */
   public boolean hasOverdueRequest(long timeMs) {
-    return isCurrentVersion.getAsBoolean() && filterOverdueRequests(timeMs).findAny().isPresent();
+    return hasLogVersion(MIN_VERSION_WITH_OBJECTIONS)
+        && filterOverdueRequests(timeMs).findAny().isPresent();
   }
 
   public DrainBudget getBudget() {
@@ -172,7 +182,7 @@ public final class DrainLog implements SnapshotPart {
     DrainProgress drain = drainById.get(release.id());
     if (drain != null && drain.getState().isOpen()) {
       endDrain(drain, State.RELEASED, "An operator released it.", release.timeMs());
-    } else if (drain != null && isCurrentVersion.getAsBoolean()) {
+    } else if (drain != null && hasLogVersion(MIN_VERSION_WITH_OBJECTIONS)) {
       drain.releaseGrant();
     }
     return drain != null;
@@ -213,7 +223,7 @@ public final class DrainLog implements SnapshotPart {
     observations.stream()
         .filter(observation -> observation.safety() == null)
         .forEach(observation -> uncountedIds.remove(observation.id()));
-    for (DrainObservation observation : observations) {
+    for (DrainObservation observation : observations.stream().map(this::omitNewerFields).toList()) {
       DrainProgress drain = drainById.get(observation.id());
       DrainObservation.Safety safety = observation.safety();
       if (drain == null || !drain.getState().isOpen()) {
@@ -223,7 +233,11 @@ public final class DrainLog implements SnapshotPart {
         if (safety != null && safety.isSafe()) {
           uncountedIds.remove(observation.id());
         }
-        if (drain.advanceWindow(observation, Math.min(endMs, publishedMs))) {
+        long observedMs =
+            hasLogVersion(MIN_VERSION_WITH_LOCATIONS)
+                ? drain.getRequest().toWallClockMs(endMs)
+                : endMs;
+        if (drain.advanceWindow(observation, Math.min(observedMs, publishedMs))) {
           drain.markChanged(++lastOffset, publishedMs);
         }
       } else if (safety != null) {
@@ -236,9 +250,18 @@ public final class DrainLog implements SnapshotPart {
       }
     }
     objections =
-        isCurrentVersion.getAsBoolean() && uncountedIds.isEmpty() && !observations.isEmpty()
+        hasLogVersion(MIN_VERSION_WITH_OBJECTIONS)
+                && uncountedIds.isEmpty()
+                && !observations.isEmpty()
             ? observations.getFirst().objections()
             : null;
+  }
+
+  /** Returns {@code observation} as the oldest member reads it. */
+  private DrainObservation omitNewerFields(DrainObservation observation) {
+    DrainObservation result =
+        hasLogVersion(MIN_VERSION_WITH_LOCATIONS) ? observation : observation.withLocation(null);
+    return hasLogVersion(MIN_VERSION_WITH_OBJECTIONS) ? result : result.withLaterFault(null);
   }
 
   boolean refuseOverdueRequests(long timeMs) {

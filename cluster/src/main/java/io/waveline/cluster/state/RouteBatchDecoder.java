@@ -91,7 +91,7 @@ final class RouteBatchDecoder {
     this.onDecoded = onDecoded;
     this.onRejected = onRejected;
     toleratesMismatch = submission.toleratesInventoryMismatch(state);
-    requiresVersion3 = state.getActiveAnalysisVersion() < MIN_VERSION_WITH_TABLE_STATEMENTS;
+    requiresVersion3 = state.getLogVersion() < MIN_VERSION_WITH_TABLE_STATEMENTS;
     retainedFromMs =
         state.hasTopology() ? state.getRetainedTopologies().firstKey() : Long.MAX_VALUE;
     if (state.hasTopology()) {

@@ -3,6 +3,7 @@ package io.waveline.cluster.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.pipeline.verify.Verification.Status;
+import io.waveline.cluster.state.ClusterState;
 import io.waveline.protocol.Frame.Outcome;
 import io.waveline.window.AnalysisSettings;
 import java.util.List;
@@ -55,6 +56,25 @@ class RollingUpgradeTest {
     assertThat(cluster.getAnalyzer(2).isReady()).isFalse();
     assertThat(cluster.getAnalyzer(2).getRefusal().resultNow())
         .contains("activated analysis version " + NEW_VERSION);
+  }
+
+  @Test
+  void logKeepsItsRulesUntilEveryMemberIsUpgraded() {
+    publishWindow(0);
+    restartNode(0, NEW_VERSION);
+    restartNode(1, NEW_VERSION);
+    ClusterState state = cluster.getAnalyzer(0).getState();
+    assertThat(state.getActiveAnalysisVersion()).isEqualTo(NEW_VERSION);
+    assertThat(state.getLogVersion()).isEqualTo(OLD_VERSION);
+
+    cluster.getMachine(2).kill();
+    cluster.simulation.runFor(30_000);
+    assertThat(state.getLogVersion()).isEqualTo(OLD_VERSION);
+
+    restartNode(2, NEW_VERSION);
+    assertThat(cluster.listRunningIds())
+        .map(id -> cluster.getAnalyzer(id).getState().getLogVersion())
+        .containsExactly(NEW_VERSION, NEW_VERSION, NEW_VERSION);
   }
 
   @Test

@@ -218,6 +218,50 @@ class DrainLogTest {
     assertThat(state.getDrains().getReservations(windowMs).objections()).isNull();
   }
 
+  /** A member of version 11 cannot decode the timeout's command, and ignores the other changes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void usesNewerRulesOnlyOnceEveryMemberHasThem(boolean isUpgradeComplete) {
+    apply(new Command.Initialize(Fixtures.BLOB_HASH, AnalysisSettings.DEFAULT));
+    apply(new Command.ActivateAnalysis(11));
+    apply(new Command.StartAttempt(1, new byte[0]));
+    apply(Fixtures.createCommit(1, 0));
+    apply(new Command.ActivateAnalysis(13));
+    if (isUpgradeComplete) {
+      apply(new Command.ActivateLog(13));
+    }
+    state.restoreSnapshot(state.encodeSnapshot());
+    grantDrain("a");
+    runWindows(3, Service.OUT_OF_SERVICE);
+    FlowCounts.Tail tail = new FlowCounts.Tail(500, 10, 500);
+    DrainTraffic slowTraffic =
+        new DrainTraffic(FlowCounts.ZERO, new FlowCounts(1000, List.of(tail, tail)), 6);
+    commitWindow(
+        List.of(
+            new DrainObservation(
+                    "a", Service.OUT_OF_SERVICE, false, false, slowTraffic, List.of(), null)
+                .withLaterFault(true)));
+    requestDrain("b", "west");
+
+    assertThat(getDrain("a").outcome().undoAdvised()).isNotEqualTo(isUpgradeComplete);
+    assertThat(state.getDrains().hasOverdueRequest(clockMs + HOUR_MS)).isEqualTo(isUpgradeComplete);
+  }
+
+  @Test
+  void timesTheGrantOfAReplayByItsWindows() {
+    activateCurrentVersion();
+    clockMs += 1000 * HOUR_MS;
+    DrainTarget target = new DrainTarget("link-a", "s0", 1, "s1", List.of("west"));
+    apply(new Command.RequestDrain(new DrainRequest("a", target, "test", clockMs, windowMs)));
+    runWindows(140, Service.IN_SERVICE);
+    assertThat(state.getDrains().listQueries(windowMs).getFirst().grantedMs()).isLessThan(windowMs);
+    assertThat(getDrain("a").state()).isEqualTo(State.GRANTED);
+
+    runWindows(6, Service.IN_SERVICE);
+
+    assertThat(getDrain("a").state()).isEqualTo(State.EXPIRED);
+  }
+
   @Test
   void aRestoreKeepsTheDrainsAndSuspendsGrantsUntilTheBudgetIsSet() {
     Drain drain = grantDrain("a");

@@ -1,7 +1,5 @@
 package io.waveline.connectors.counters;
 
-import java.util.TreeMap;
-import java.util.Collections;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -13,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -91,7 +91,8 @@ final class PrometheusSource implements CounterSource {
                     matchers,
                     TIME_LABEL),
             timeMs);
-    Map<List<String>, Map<String, Double>> valuesByScrape = new TreeMap<>(Comparators.lexicographical(Comparator.<String>naturalOrder()));
+    Map<List<String>, Map<String, Double>> valuesByScrape =
+        new TreeMap<>(Comparators.lexicographical(Comparator.<String>naturalOrder()));
     for (Series series : result) {
       Map<String, String> labels = series.metric();
       valuesByScrape
@@ -115,9 +116,11 @@ final class PrometheusSource implements CounterSource {
           values.values().removeIf(value -> !Double.isFinite(value) || value < 0);
           Double timeS = valuesByName.get(TIME_LABEL);
           if (timeS != null) {
-            samplesByPort.computeIfAbsent(key.subList(0, 3), _ -> new ArrayList<>()).add(
-                new PortSample(
-                    key.get(0), key.get(1), key.get(2), Math.round(1000 * timeS), values));
+            samplesByPort
+                .computeIfAbsent(key.subList(0, 3), _ -> new ArrayList<>())
+                .add(
+                    new PortSample(
+                        key.get(0), key.get(1), key.get(2), Math.round(1000 * timeS), values));
           }
         });
     listAmbiguousPorts(result, timeMs).forEach(samplesByPort::remove);
@@ -141,8 +144,10 @@ final class PrometheusSource implements CounterSource {
 
   /** Returns the target, the port's ifindex and name, the job, and the labels of the collector. */
   private List<String> getScrapeKey(Series series) {
-    return Stream.concat(Stream.of(
-            schema.targetLabel(), schema.ifindexLabel(), schema.nameLabel(), "job", "instance"), collectorLabels.stream().sorted())
+    return Stream.concat(
+            Stream.of(
+                schema.targetLabel(), schema.ifindexLabel(), schema.nameLabel(), "job", "instance"),
+            collectorLabels.stream().sorted())
         .map(label -> series.metric().getOrDefault(label, ""))
         .toList();
   }

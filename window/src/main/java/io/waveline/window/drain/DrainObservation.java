@@ -58,7 +58,7 @@ public record DrainObservation(
         isLocated);
   }
 
-  public DrainObservation withLocation(boolean isFaultLocated) {
+  public DrainObservation withLocation(@Nullable Boolean isFaultLocated) {
     return new DrainObservation(
         id,
         service,
@@ -72,7 +72,7 @@ public record DrainObservation(
         isFaultLocated);
   }
 
-  public DrainObservation withLaterFault() {
+  public DrainObservation withLaterFault(@Nullable Boolean hasFault) {
     return new DrainObservation(
         id,
         service,
@@ -82,7 +82,7 @@ public record DrainObservation(
         ignoredLinks,
         safety,
         objections,
-        true,
+        hasFault,
         isLocated);
   }
 

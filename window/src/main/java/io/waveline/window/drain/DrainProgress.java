@@ -199,7 +199,9 @@ public final class DrainProgress {
   }
 
   public DrainQuery toQuery() {
-    return new DrainQuery(request.id(), request.target(), state, grantedMs, ignoredLinks);
+    Long grantWindowMs =
+        grantedMs == null || request.replayedMs() == null ? grantedMs : request.replayedMs();
+    return new DrainQuery(request.id(), request.target(), state, grantWindowMs, ignoredLinks);
   }
 
   public Drain toDrain() {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A drain that is open or whose grant is still valid, of which the localizer is to give a {@link
  * DrainObservation}.
  *
+ * @param grantedMs in the time of the windows. In a replay, that of the request stands in for it
  * @param ignoredLinks the {@link DrainObservation#ignoredLinks} of its first observation, if any
  */
 public record DrainQuery(

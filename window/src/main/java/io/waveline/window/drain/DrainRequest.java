@@ -21,4 +21,9 @@ public record DrainRequest(
   public boolean precedesWindowEnd(long endMs) {
     return (replayedMs == null ? timeMs : replayedMs) < endMs;
   }
+
+  /** Returns the time on the clock of {@code timeMs} that corresponds to {@code windowMs}. */
+  public long toWallClockMs(long windowMs) {
+    return replayedMs == null ? windowMs : timeMs + windowMs - replayedMs;
+  }
 }

@@ -4,6 +4,10 @@ package io.waveline.window.drain;
 public record DrainTraffic(FlowCounts link, FlowCounts replacements, int windowCount) {
   public static final DrainTraffic ZERO = new DrainTraffic(FlowCounts.ZERO, FlowCounts.ZERO, 0);
 
+  /** A window whose flows say nothing about the link. It still counts toward the time limit. */
+  public static final DrainTraffic UNCOUNTED_WINDOW =
+      new DrainTraffic(FlowCounts.ZERO, FlowCounts.ZERO, 1);
+
   DrainTraffic addTraffic(DrainTraffic other) {
     return new DrainTraffic(
         link.addCounts(other.link),
