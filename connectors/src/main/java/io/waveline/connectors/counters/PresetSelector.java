@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +25,13 @@ final class PresetSelector {
       Comparator.comparing((Reading reading) -> !reading.hasErrorCounter())
           .thenComparing(Reading::preset);
 
+  /** {@code isSpeedRepeated} is whether the preset's previous reading had the same speed. */
   private record Reading(
       Preset preset,
       boolean hasErrorCounter,
       long timeMs,
       @Nullable Double speedBps,
+      boolean isSpeedRepeated,
       @Nullable Double status) {}
 
   /** The latest reading of each preset, sorted by {@link #PREFERRED_FIRST}. */
@@ -43,6 +46,9 @@ final class PresetSelector {
     // SNMP reports an unknown speed as 0.
     values.remove(PortMetric.SPEED, 0.0);
     List<Reading> readings = readingsByPort.computeIfAbsent(port, _ -> new ArrayList<>(1));
+    Double speedBps = values.get(PortMetric.SPEED);
+    Optional<Reading> previous =
+        readings.stream().filter(reading -> reading.preset() == preset).findAny();
     readings.removeIf(
         reading -> reading.preset() == preset || sample.timeMs() - reading.timeMs() > TIMEOUT_MS);
     readings.add(
@@ -50,14 +56,20 @@ final class PresetSelector {
             preset,
             values.containsKey(PortMetric.INPUT_ERRORS),
             sample.timeMs(),
-            values.get(PortMetric.SPEED),
+            speedBps,
+            previous.filter(reading -> Objects.equals(reading.speedBps(), speedBps)).isPresent(),
             values.get(PortMetric.UP)));
     readings.sort(PREFERRED_FIRST);
     if (readings.getFirst().preset() != preset) {
       return Optional.empty();
     }
+    long previousMs = previous.map(Reading::timeMs).orElse(Long.MIN_VALUE);
     for (Reading reading : readings) {
-      values.computeIfAbsent(PortMetric.SPEED, _ -> reading.speedBps());
+      // The analysis takes two samples with one speed for two readings.
+      if (reading.isSpeedRepeated()
+          || (reading.timeMs() > previousMs && reading.timeMs() <= sample.timeMs())) {
+        values.computeIfAbsent(PortMetric.SPEED, _ -> reading.speedBps());
+      }
       values.computeIfAbsent(PortMetric.UP, _ -> reading.status());
     }
     return Optional.of(
