@@ -32,7 +32,12 @@ final class PresetSelector {
       long timeMs,
       @Nullable Double speedBps,
       boolean isSpeedRepeated,
-      @Nullable Double status) {}
+      boolean isSpeedUsed,
+      @Nullable Double status) {
+    Reading markSpeedUsed() {
+      return new Reading(preset, hasErrorCounter, timeMs, speedBps, isSpeedRepeated, true, status);
+    }
+  }
 
   /** The latest reading of each preset, sorted by {@link #PREFERRED_FIRST}. */
   private final Map<Integer, List<Reading>> readingsByPort = new HashMap<>();
@@ -58,17 +63,19 @@ final class PresetSelector {
             sample.timeMs(),
             speedBps,
             previous.filter(reading -> Objects.equals(reading.speedBps(), speedBps)).isPresent(),
+            /* isSpeedUsed= */ false,
             values.get(PortMetric.UP)));
     readings.sort(PREFERRED_FIRST);
     if (readings.getFirst().preset() != preset) {
       return Optional.empty();
     }
-    long previousMs = previous.map(Reading::timeMs).orElse(Long.MIN_VALUE);
-    for (Reading reading : readings) {
+    for (int index = 0; index < readings.size(); index++) {
+      Reading reading = readings.get(index);
       // The analysis takes two samples with one speed for two readings.
-      if (reading.isSpeedRepeated()
-          || (reading.timeMs() > previousMs && reading.timeMs() <= sample.timeMs())) {
+      if (!values.containsKey(PortMetric.SPEED)
+          && (reading.isSpeedRepeated() || !reading.isSpeedUsed())) {
         values.computeIfAbsent(PortMetric.SPEED, _ -> reading.speedBps());
+        readings.set(index, reading.markSpeedUsed());
       }
       values.computeIfAbsent(PortMetric.UP, _ -> reading.status());
     }
