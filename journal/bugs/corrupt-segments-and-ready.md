@@ -23,6 +23,5 @@ On seven real processes with truncated files, 2 of 12 windows verified before th
 **Cost.** A rename for each write, and a sync of the directory every 2 s and for each expired file; throughput was not measured.
 One unreadable segment makes a node answer 503 while it reads all its files. It still votes and analyzes.
 
-**Still open (unread-corruption).** Corrupt content behind intact headers is found only when it is read. Reading all files before readiness would delay every restart
-by the time for 4 GiB, or for hundreds with an hour's retention, so the node reads them in the background. `isUnreadyBeforeItHasReadItsCorruptSegments` shows it.
 Damage to the last 2 s of writes before a power loss still looks like a torn write, and is fetched while the node is ready.
+Corrupt content behind intact headers is [known-6](known-6-unread-corruption.md).

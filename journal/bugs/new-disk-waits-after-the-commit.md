@@ -10,4 +10,4 @@ A stated limit of [an earlier fix](partly-stored-segment-keeps-disk-unready.md),
 
 **Cost.** One more pass for each such window.
 
-**Test.** `CopyRecoveryTest.newDiskStopsWaitingForAPartlyStoredSegmentWhenItsWindowCommits`.
+**Test.** The fix of [known-37](known-37-open-window-keeps-disk-unready.md) has replaced this rule and its test.

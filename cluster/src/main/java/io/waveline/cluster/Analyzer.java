@@ -140,6 +140,19 @@ public final class Analyzer {
     return Optional.empty();
   }
 
+  /**
+   * Like {@link #findUnreadyReason}, but the node also waits until it has verified the raw records
+   * that it started with. Queries need none of them, but the replacement of another disk does.
+   */
+  public Optional<String> findUnverifiedReason() {
+    return findUnreadyReason()
+        .or(
+            () ->
+                pipeline.hasVerifiedSegments()
+                    ? Optional.empty()
+                    : Optional.of("this node is still verifying its raw records after its start"));
+  }
+
   /** Returns whether this node's topology files or backup are yet to be committed. */
   public boolean isAwaitingInitialState() {
     return topologyConfigured && !state.hasTopology();

@@ -158,6 +158,11 @@ public final class Pipeline {
     return hashLoader;
   }
 
+  /** See {@link SegmentStore#hasVerifiedFiles}. */
+  public boolean hasVerifiedSegments() {
+    return services.segments().hasVerifiedFiles();
+  }
+
   public PipelineStatistics getStatistics() {
     return new PipelineStatistics(
         attempt == null ? 0 : attempt.getNumber(),

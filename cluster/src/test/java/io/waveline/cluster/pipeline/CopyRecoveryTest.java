@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.consensus.ControlCluster;
 import io.waveline.consensus.ControlLog;
 import io.waveline.fabric.Device;
@@ -20,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -433,20 +433,23 @@ class CopyRecoveryTest {
   }
 
   @Test
-  void newDiskStopsWaitingForAPartlyStoredSegmentWhenItsWindowCommits() {
+  void keepsTheMessagesOfAPartlyStoredSegmentThatNewDisksDidNotWaitFor() {
     PipelineCluster cluster = new PipelineCluster(7);
     TestSender sender = killOwnerOfPartlyStoredSegment(cluster);
     cluster.simulation.getMachine("sender1").pause();
     cluster.simulation.runFor(10_000);
     replaceDisk(cluster, 5);
-    assertNodesStayUnready(cluster, List.of(5));
+    cluster.waitUntil(cluster.getAnalyzer(5)::isReady);
+    replaceDisk(cluster, 0);
+    cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
 
     cluster.simulation.getMachine("sender1").resume();
     cluster.waitUntil(sender::isResolved);
 
-    assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(5)::isReady, 40_000))
-        .as("readiness after the commit")
-        .isTrue();
+    assertThat(cluster.getAnalyzer(5).isReady()).as("readiness after the commit").isTrue();
+    cluster.assertOfflineDigests(5, WINDOW_COUNT + 2);
+    assertThat(cluster.verifyWindow(5, WINDOW_COUNT + 1).status())
+        .isEqualTo(Verification.Status.MATCH);
   }
 
   @Test
@@ -974,7 +977,6 @@ class CopyRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "known-6", message = "verification after the disk replacement")
   void keepsSegmentsWhenADiskIsReplacedWhileTheOtherNodesAreReady() {
     PipelineCluster cluster = new PipelineCluster(3);
     publishWindows(cluster);
@@ -990,9 +992,41 @@ class CopyRecoveryTest {
         .isEqualTo(Verification.Status.MATCH);
   }
 
+  @Test
+  void passesNoReadinessProbeBeforeItHasReadItsCorruptSegments() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender sender = cluster.startSender();
+    // Each process appends to a new file.
+    for (int window = 0; window < 12; window++) {
+      sender.sendWindows(window, window + 1);
+      cluster.waitUntil(sender::isResolved);
+      cluster.getMachine(1).kill();
+      cluster.startNode(1);
+      cluster.waitUntilAllOwnShards();
+    }
+    cluster.getMachine(1).kill();
+    Map<String, byte[]> files = cluster.getMachine(1).getDisk().copyFiles();
+    byte[] lastFile =
+        files.get(
+            files.keySet().stream()
+                .filter(path -> path.startsWith("segments/") && path.endsWith(".seg"))
+                .max(Comparator.naturalOrder())
+                .orElseThrow());
+    lastFile[60] ^= 1;
+    cluster.getMachine(1).getDisk().restore(files);
+    cluster.getMachine(1).setDiskLatencyMs(200, 200);
+    cluster.startNode(1);
+    Analyzer analyzer = cluster.getAnalyzer(1);
+
+    cluster.waitUntil(analyzer::isReady);
+    assertThat(analyzer.getPipeline().getStatistics().repairedSegmentCount()).isZero();
+    cluster.waitUntil(() -> analyzer.findUnverifiedReason().isEmpty());
+
+    assertThat(analyzer.getPipeline().getStatistics().repairedSegmentCount()).isPositive();
+  }
+
   /** No message of that segment was acknowledged, and its sender is paused. */
   @Test
-  @ExpectedFailure(bug = "known-37", message = "readiness of the new disk")
   void newDiskBecomesReadyWhileAnAbsentMemberHasAPartlyStoredSegment() {
     PipelineCluster cluster = new PipelineCluster(7);
     killOwnerOfPartlyStoredSegment(cluster);

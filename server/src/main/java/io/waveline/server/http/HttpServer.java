@@ -186,20 +186,19 @@ public final class HttpServer implements Closeable {
     routes.get(
         "/readyz",
         context -> {
-          requireReady(node);
+          requireReady(node.query(Analyzer::findUnverifiedReason));
           context.result("ready\n");
         });
     routes.before(
         "/api/*",
         context -> {
           if (!context.path().equals(CLUSTER_INIT_PATH)) {
-            requireReady(node);
+            requireReady(node.query(Analyzer::findUnreadyReason));
           }
         });
   }
 
-  private static void requireReady(NodeAccess node) {
-    Optional<String> reason = node.query(Analyzer::findUnreadyReason);
+  private static void requireReady(Optional<String> reason) {
     if (reason.isPresent()) {
       throw new UnavailableException(reason.get());
     }

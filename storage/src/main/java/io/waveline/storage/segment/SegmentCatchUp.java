@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -46,6 +47,7 @@ final class SegmentCatchUp {
   private final SegmentTransport transport;
   private final HolderSelector selector;
   private final SegmentRepair repair;
+  private final LongSupplier nextWindowMs;
   private final BiConsumer<Long, Consumer<Predicate<SegmentId>>> findUnusedSegments;
   private final Consumer<Result> onFinished;
 
@@ -74,6 +76,7 @@ final class SegmentCatchUp {
       SegmentTransport transport,
       HolderSelector selector,
       SegmentRepair repair,
+      LongSupplier nextWindowMs,
       BiConsumer<Long, Consumer<Predicate<SegmentId>>> findUnusedSegments,
       Map<Integer, Long> failureStartTimesMs,
       Consumer<Result> onFinished) {
@@ -83,6 +86,7 @@ final class SegmentCatchUp {
     this.transport = transport;
     this.selector = selector;
     this.repair = repair;
+    this.nextWindowMs = nextWindowMs;
     this.findUnusedSegments = findUnusedSegments;
     this.onFinished = onFinished;
   }
@@ -169,6 +173,9 @@ final class SegmentCatchUp {
    * first that needs an absent member.
    */
   private void ignoreUnusedSegments() {
+    absentHolderIds
+        .entrySet()
+        .removeIf(entry -> willBeStoredAgain(entry.getKey(), entry.getValue()));
     OptionalLong firstWindowMs = findFirstAwaitedWindowMs();
     if (firstWindowMs.isEmpty()) {
       finishPass();
@@ -185,6 +192,16 @@ final class SegmentCatchUp {
             ignoreUnusedSegments();
           }
         });
+  }
+
+  /**
+   * No message of an uncommitted window is acknowledged. In an attempt without the absent holders,
+   * its owner replaces their fragments, or its sender repeats it.
+   */
+  private boolean willBeStoredAgain(SegmentId id, List<Integer> holderIds) {
+    return id.windowStartMs() >= nextWindowMs.getAsLong()
+        && selector.isLive(localId)
+        && holderIds.stream().noneMatch(selector::isLive);
   }
 
   private OptionalLong findFirstAwaitedWindowMs() {

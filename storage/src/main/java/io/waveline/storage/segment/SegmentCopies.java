@@ -18,6 +18,9 @@ final class SegmentCopies implements CopyStore {
   /** The period of the passes that find out whether the unreadable segments have expired. */
   private static final long ABSENT_HOLDER_RETRY_MS = 300_000;
 
+  /** The wait for a segment of an uncommitted window can end with the next attempt or commit. */
+  private static final long OPEN_WINDOW_RETRY_MS = 5_000;
+
   private final EventLoop loop;
   private final Membership membership;
   private final SegmentLog dataLog;
@@ -31,9 +34,6 @@ final class SegmentCopies implements CopyStore {
 
   /** The members that the last complete pass could not ask for copies. */
   private Set<Integer> unaskedIds = Set.of();
-
-  /** An awaited window whose commit can show that its segment is unused, or the maximum value. */
-  private long uncommittedWindowMs = Long.MAX_VALUE;
 
   private boolean hasCorruptCopies;
   private boolean replacingCorruptCopies;
@@ -101,6 +101,10 @@ final class SegmentCopies implements CopyStore {
                 .formatted(unaskedIds));
   }
 
+  boolean hasVerifiedFiles() {
+    return scrubber.hasFirstPassEnded();
+  }
+
   /** A member that is being added has lost no fragment. */
   @Override
   public boolean awaitsAbsentMembers() {
@@ -159,9 +163,9 @@ final class SegmentCopies implements CopyStore {
           if (result.complete()) {
             awaitedIds = result.awaitedIds();
             unaskedIds = result.unaskedIds();
-            long windowMs = result.firstAwaitedWindowMs();
-            uncommittedWindowMs = windowMs >= firstUncommittedMs ? windowMs : Long.MAX_VALUE;
-            nextRetryMs = loop.getMonotonicMs() + ABSENT_HOLDER_RETRY_MS;
+            boolean isOpen = result.firstAwaitedWindowMs() >= firstUncommittedMs;
+            nextRetryMs =
+                loop.getMonotonicMs() + (isOpen ? OPEN_WINDOW_RETRY_MS : ABSENT_HOLDER_RETRY_MS);
             if (membership.areCopiesMissing() && awaitsAbsentMembers()) {
               LOGGER.warn(
                   "too few fragments to refill this disk; start or remove the members {}",
@@ -175,7 +179,6 @@ final class SegmentCopies implements CopyStore {
   private boolean isRetryDue() {
     return nextRetryMs != Long.MAX_VALUE
         && (loop.getMonotonicMs() >= nextRetryMs
-            || nextWindowMs.getAsLong() > uncommittedWindowMs
             || !selector.listAbsentIds().containsAll(awaitedIds));
   }
 

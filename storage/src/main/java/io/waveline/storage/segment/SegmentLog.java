@@ -219,6 +219,14 @@ final class SegmentLog {
         });
   }
 
+  /** Returns 0 for a file that has expired. */
+  long getFileBytes(SegmentFile file) {
+    return files.stream()
+        .filter(state -> state.file.equals(file))
+        .mapToLong(state -> state.size)
+        .sum();
+  }
+
   List<SegmentFile> listFiles() {
     return files.stream().map(state -> state.file).toList();
   }

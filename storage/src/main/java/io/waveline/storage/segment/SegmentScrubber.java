@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * pass, and otherwise slowly in turn.
  */
 final class SegmentScrubber {
-  private static final long FILE_PERIOD_MS = 30_000;
+  /** Outside a full pass, the pause after a file is its size at this rate, which is 8 MiB/s. */
+  private static final long BYTES_PER_MS = (8 << 20) / 1_000;
+
+  private static final long MIN_PAUSE_MS = 2_000;
 
   private record QueuedFile(SegmentLog log, SegmentFile file) {}
 
@@ -23,6 +26,8 @@ final class SegmentScrubber {
   private final Queue<QueuedFile> queue = new ArrayDeque<>();
   private final List<Runnable> fullPassActions = new ArrayList<>();
   private boolean fullPassEnded = true;
+  private boolean firstPassEnded;
+  private long lastFileBytes;
 
   /** Null while a file is being verified. */
   private EventLoop.@Nullable Timer timer;
@@ -36,6 +41,10 @@ final class SegmentScrubber {
   void start() {
     startFullPass();
     scheduleNextFile();
+  }
+
+  boolean hasFirstPassEnded() {
+    return firstPassEnded;
   }
 
   /** Does nothing during a full pass. */
@@ -71,12 +80,16 @@ final class SegmentScrubber {
   private void scheduleNextFile() {
     if (queue.isEmpty()) {
       fullPassEnded = true;
+      firstPassEnded = true;
       fullPassActions.forEach(loop::execute);
       fullPassActions.clear();
     }
     timer =
         loop.schedule(
-            fullPassEnded ? FILE_PERIOD_MS : fullPassDelayMs.getAsLong(), this::verifyNextFile);
+            fullPassEnded
+                ? Math.max(MIN_PAUSE_MS, lastFileBytes / BYTES_PER_MS)
+                : fullPassDelayMs.getAsLong(),
+            this::verifyNextFile);
   }
 
   private void verifyNextFile() {
@@ -89,6 +102,7 @@ final class SegmentScrubber {
       scheduleNextFile();
       return;
     }
+    lastFileBytes = next.log().getFileBytes(next.file());
     next.log().verifyFile(next.file(), this::scheduleNextFile);
   }
 }

@@ -36,6 +36,7 @@ public final class SegmentStore {
   private final SegmentTransport transport;
   private final HolderSelector selector;
   private final SegmentRepair repair;
+  private final SegmentCopies copies;
 
   /**
    * Scans the local files, which blocks, and starts serving peers.
@@ -63,7 +64,7 @@ public final class SegmentStore {
     repair = new SegmentRepair(loop, localId, transport, selector, this::getLog);
     transport.start(repair::acceptOffer);
     Map<Integer, Long> failureStartTimesMs = new HashMap<>();
-    SegmentCopies copies =
+    copies =
         new SegmentCopies(
             loop,
             membership,
@@ -83,6 +84,7 @@ public final class SegmentStore {
                         transport,
                         selector,
                         repair,
+                        nextWindowMs,
                         (windowMs, onResult) -> usage.findUnusedSegments(this, windowMs, onResult),
                         failureStartTimesMs,
                         onFinished)
@@ -196,6 +198,11 @@ public final class SegmentStore {
 
   public void setRepairThrottled(boolean throttled) {
     repair.setThrottled(throttled);
+  }
+
+  /** Returns whether this process has read and checked all the segments that it started with. */
+  public boolean hasVerifiedFiles() {
+    return copies.hasVerifiedFiles();
   }
 
   public long getStoredBytes() {
