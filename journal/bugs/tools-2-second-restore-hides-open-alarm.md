@@ -11,14 +11,11 @@ again, and its offset is below every reader's cursor. A webhook and a polling re
 **Fix, for webhooks.** Before a restore event, a webhook gets the events that are open in the backup again. Delivery is at least once, so a repeat is
 allowed. Alertmanager already got them with each refresh.
 
-**Still open.** A program that polls with `after` does not get the alarm, and must reload `/open` after a restore event. A webhook that ignores repeated
-offsets does not reopen it either. Nor does a receiver learn of a supersession that only the second backup holds, unless it saw it before.
+**Fix, for all readers.** The restore event has the field `still_open`, with the raised events from before the restore that are open now. A reader
+replaces its open alarms with them, so it also learns of a supersession that only the second backup holds. `waveline alarms` prints them after the
+restore event. Superseding and raising every open alarm at a restore would have paged people again, and changed the replicated state.
 
-**Not tried.** Repeating the events in a page would break "the restore event is the first line", or send a reader that continues after the page's last
-offset back. Superseding every open alarm at a restore and raising it at a new offset would fix all of these. It changes the replicated state and every
-ordinary restore, and needs a version condition.
+**Cost.** A webhook gets each open event once more after a restore. The content of a restore event shrinks as its alarms end.
 
-**Cost.** A webhook gets each open event once more after a restore.
-
-**Test.** `FeedDeliveryTest.webhookGetsAnOpenAlarmAgainThatAnEarlierRestoreSuperseded`, and the expected failure
-`readerWithACursorLearnsOfAnOpenAlarmThatAnEarlierRestoreSuperseded`.
+**Tests.** In `FeedDeliveryTest`: `webhookGetsAnOpenAlarmAgainThatAnEarlierRestoreSuperseded`, `readerWithACursorLearnsOfAnOpenAlarmThatAnEarlierRestoreSuperseded`
+and `readerLearnsOfASupersessionThatOnlyTheNewerBackupHolds`.

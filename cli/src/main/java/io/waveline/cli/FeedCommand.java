@@ -167,7 +167,14 @@ abstract class FeedCommand implements Callable<Integer> {
   /** Returns whether any event passed the link filter. */
   private boolean printEvents(List<JsonNode> events) {
     List<JsonNode> selected =
-        events.stream().filter(event -> isRestoreEvent(event) || matchesLink(event)).toList();
+        events.stream()
+            .flatMap(
+                event ->
+                    output.isJson()
+                        ? Stream.of(event)
+                        : Stream.concat(Stream.of(event), event.path("still_open").valueStream()))
+            .filter(event -> isRestoreEvent(event) || matchesLink(event))
+            .toList();
     if (!selected.isEmpty()) {
       AlarmTable.printEvents(spec.commandLine().getOut(), output, selected);
       output.omitHeader();

@@ -21,6 +21,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -451,7 +452,6 @@ public class FeedDeliveryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "tools-2", message = "the reader's next page")
   void readerWithACursorLearnsOfAnOpenAlarmThatAnEarlierRestoreSuperseded() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 1, "").start(0)) {
       cluster.publishWindow(0);
@@ -467,6 +467,35 @@ public class FeedDeliveryTest {
       }
 
       assertThat(page).as("the reader's next page").contains("core1");
+      assertThat(Json.MAPPER.readTree(page).path("still_open"))
+          .containsExactly(Json.MAPPER.readTree(cluster.get("/api/v1/alarms/open").body()));
+      assertThat(
+              Json.MAPPER
+                  .readTree(cluster.get("/api/v1/alarms?after=2&describe=true").body())
+                  .path("still_open"))
+          .containsExactly(
+              Json.MAPPER.readTree(cluster.get("/api/v1/alarms/open?describe=true").body()));
+    }
+  }
+
+  @Test
+  void readerLearnsOfASupersessionThatOnlyTheNewerBackupHolds() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, "").start(0)) {
+      cluster.publishWindow(0, raise("core1"));
+      Path older = writeBackup(cluster, directory);
+      cluster.publishWindow(1, TestCluster.recover("core1"));
+      long cursor = 2;
+      List<Integer> openCounts = new ArrayList<>();
+      for (Path backup : List.of(older, writeBackup(cluster, directory))) {
+        cluster.stopNode(0);
+        restoreBackup(cluster, directory, backup);
+        JsonNode restore =
+            Json.MAPPER.readTree(cluster.get("/api/v1/alarms?after=" + cursor).body());
+        openCounts.add(restore.required("still_open").size());
+        cursor = restore.path("offset").asLong();
+      }
+
+      assertThat(openCounts).containsExactly(1, 0);
     }
   }
 

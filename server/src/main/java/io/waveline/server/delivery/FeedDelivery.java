@@ -12,7 +12,6 @@ import io.waveline.window.verdict.FeedEvent;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -150,11 +149,8 @@ public final class FeedDelivery implements Delivery {
     }
     // In Alertmanager, the resolver ends the alerts of lost events.
     if (!receiver.isAlertmanager()) {
-      // The restore of an older backup may have superseded them, which this history cannot know.
       for (List<FeedEvent> restoredEvents :
-          progress.openEvents().stream()
-              .filter(event -> Objects.requireNonNull(event.offset()) < endOffset)
-              .sorted(Comparator.comparing(event -> Objects.requireNonNull(event.offset())))
+          restores.getFirst().stillOpen().stream()
               .gather(Gatherers.windowFixed(MAX_EVENTS_PER_REQUEST))
               .toList()) {
         sendEvents(client, restoredEvents);

@@ -16,6 +16,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The events of the alarm feed or of the advisory feed. */
 final class FeedEndpoints {
@@ -51,13 +53,21 @@ final class FeedEndpoints {
         Requests.getLong(context, "limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
         line ->
             Json.MAPPER.writeValueAsBytes(
-                line instanceof FeedEvent event ? view.apply(event) : line),
+                line instanceof FeedEvent event
+                    ? view.apply(event)
+                    : applyView((RestoreEvent) line, view)),
         (last, limit) ->
             loadLines(
                 last instanceof FeedEvent event
                     ? Objects.requireNonNull(event.offset())
                     : afterOffset,
                 limit));
+  }
+
+  private static JsonNode applyView(RestoreEvent restore, Function<FeedEvent, Object> view) {
+    ObjectNode json = Json.MAPPER.valueToTree(restore);
+    return json.set(
+        "still_open", Json.MAPPER.valueToTree(restore.stillOpen().stream().map(view).toList()));
   }
 
   /** A reader that has seen an event which a restore lost gets that restore's event first. */

@@ -34,7 +34,7 @@ public enum Feed {
 
   public List<RestoreEvent> listRestores(ClusterState state) {
     return getOffsets(state).listGaps().stream()
-        .map(gap -> RestoreEvent.of(getName(), gap))
+        .map(gap -> RestoreEvent.of(getName(), gap, getOpenEvents(state)))
         .toList();
   }
 

@@ -18,7 +18,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /readyz:
     get:
-      summary: Answers 200 while the node is caught up and in a majority.
+      summary: Answers 200 while the node is caught up and in a majority, once it has verified its raw records after its start.
       security: []
       responses:
         "200": {description: The node is ready.}
@@ -859,6 +859,10 @@ components:
         headline: {type: string}
         offset: {type: integer}
         published_ms: {type: integer}
+        still_open:
+          type: array
+          description: The raised events before the restore that are open now. All other earlier events are superseded.
+          items: {$ref: "#/components/schemas/FeedEvent"}
     AdvisoryEvent:
       allOf: [{$ref: "#/components/schemas/FeedEvent"}]
       required: [id, links, cause]
