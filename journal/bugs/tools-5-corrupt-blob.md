@@ -6,8 +6,10 @@
 
 **Cause.** A blob that no peer has counted as repaired. `Backup.writeArchive` needs every retained blob.
 
-**Fix.** The verification answers 409 and names the blob.
+**Fix.** The verification answers 409 and names the blob. `backup` takes a blob that the cluster refers to but cannot deliver from the file that it
+replaces. If that lacks it too, the archive gets an empty entry `lost/HASH`, the command warns, and `restore` accepts the gap. A lost topology, route
+blob or last checkpoint still fails the backup, because a cluster that is restored without it could not publish.
 
-**Still open.** `backup` fails until that blob expires. A backup without it needs a restore that accepts missing blobs, and was not tried yet.
+**Cost.** Three more downloads of the state for each lost blob. Earlier releases refuse to restore a backup with such an entry.
 
-**Tests.** `CopyRecoveryTest.verificationFailsForABlobWithoutAGoodCopy`. `OpenStorageBugsTest.backupOmitsALostVerdict` is expected to fail.
+**Tests.** `CopyRecoveryTest.verificationFailsForABlobWithoutAGoodCopy`, `LostBlobBackupTest` and `BackupCommandTest`.

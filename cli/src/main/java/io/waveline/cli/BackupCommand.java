@@ -2,6 +2,7 @@ package io.waveline.cli;
 
 import io.waveline.cluster.state.Backup;
 import io.waveline.cluster.state.ClusterState;
+import io.waveline.common.ContentHash;
 import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.PartialFile;
@@ -13,6 +14,9 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -34,6 +38,8 @@ final class BackupCommand implements Callable<Integer> {
       description = "Replaced only by a complete backup that contains its history.")
   private Path file;
 
+  private final Set<String> losses = new LinkedHashSet<>();
+
   static String describeState(ClusterState state) {
     return "windows up to %s; alarm events: %d; open alarms: %d"
         .formatted(
@@ -49,11 +55,32 @@ final class BackupCommand implements Callable<Integer> {
       partialFile.getPath().toFile().deleteOnExit();
       ClusterState state =
           StateDownload.readState(
-              client, (snapshot, blobs) -> writeArchive(snapshot, blobs, partialFile.getPath()));
+              client,
+              (snapshot, blobs) ->
+                  writeArchive(snapshot, hash -> fetchBlob(blobs, hash), partialFile.getPath()));
       PartialFile.replaceTargets(partialFile);
+      for (String loss : losses) {
+        spec.commandLine()
+            .getErr()
+            .println("warning: " + loss + ", so the backup lacks that part of the history");
+      }
       spec.commandLine().getOut().println("Saved " + describeState(state));
     }
     return ExitCode.OK;
+  }
+
+  /** The file that is to be replaced may have the last intact copy. */
+  private byte[] fetchBlob(Backup.BlobSource blobs, ContentHash hash) throws IOException {
+    try {
+      return blobs.fetchBlob(hash);
+    } catch (Backup.LostBlobException loss) {
+      Optional<byte[]> saved = Backup.findBlob(file, hash);
+      if (saved.isEmpty()) {
+        losses.add(loss.getMessage());
+        throw loss;
+      }
+      return saved.get();
+    }
   }
 
   /** If an overlapping run has saved a later state, the refusal makes the download start again. */

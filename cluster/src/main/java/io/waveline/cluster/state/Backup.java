@@ -12,23 +12,30 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 
 /**
- * A ZIP archive of a snapshot of the {@link ClusterState}, followed by every blob that it names.
+ * A ZIP archive of a snapshot of the {@link ClusterState}, followed by every blob that it names. An
+ * empty entry stands for each blob of history that the cluster has lost.
  */
 public final class Backup {
   /** In a restored data directory: the {@link Command.Restore} that initializes the cluster. */
   static final String RESTORE_FILE = "restore";
 
   private static final String STATE_ENTRY = "state";
+  private static final String BLOB_PREFIX = "blobs/";
+  private static final String LOST_BLOB_PREFIX = "lost/";
 
   private Backup() {}
 
@@ -37,7 +44,20 @@ public final class Backup {
     byte[] fetchBlob(ContentHash hash) throws IOException;
   }
 
-  /** Writes the archive of {@code snapshot}, closes {@code output}, and returns the state. */
+  /** The cluster still refers to a blob of which no reachable node has an intact copy. */
+  public static final class LostBlobException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public LostBlobException(ContentHash hash) {
+      super(BLOB_PREFIX + hash + " is missing or corrupt on every reachable analyzer");
+    }
+  }
+
+  /**
+   * Writes the archive of {@code snapshot}, closes {@code output}, and returns the state. A blob
+   * for which {@code blobs} throws {@link LostBlobException} is omitted, unless the next window
+   * needs it.
+   */
   public static ClusterState writeArchive(byte[] snapshot, BlobSource blobs, OutputStream output)
       throws IOException {
     ClusterState state = decodeState(snapshot);
@@ -45,11 +65,39 @@ public final class Backup {
       archive.putNextEntry(new ZipEntry(STATE_ENTRY));
       archive.write(snapshot);
       for (ContentHash hash : state.getRetainedBlobs()) {
-        archive.putNextEntry(new ZipEntry("blobs/" + hash));
-        archive.write(blobs.fetchBlob(hash));
+        try {
+          byte[] blob = blobs.fetchBlob(hash);
+          archive.putNextEntry(new ZipEntry(BLOB_PREFIX + hash));
+          archive.write(blob);
+        } catch (LostBlobException loss) {
+          if (state.isNeededByNextWindow(hash)) {
+            throw loss;
+          }
+          archive.putNextEntry(new ZipEntry(LOST_BLOB_PREFIX + hash));
+        }
       }
     }
     return state;
+  }
+
+  /** Returns whether the state in {@code snapshot} refers to the blob. */
+  public static boolean refersToBlob(byte[] snapshot, ContentHash hash) {
+    ClusterState state = new ClusterState();
+    state.restoreSnapshot(snapshot);
+    return state.getRetainedBlobs().contains(hash);
+  }
+
+  /** Returns the blob if {@code file} is an archive with an intact copy of it. */
+  public static Optional<byte[]> findBlob(Path file, ContentHash hash) throws IOException {
+    try (ZipFile archive = new ZipFile(file.toFile())) {
+      ZipEntry entry = archive.getEntry(BLOB_PREFIX + hash);
+      return entry == null
+          ? Optional.empty()
+          : Optional.of(archive.getInputStream(entry).readAllBytes())
+              .filter(blob -> ContentHash.of(blob).equals(hash));
+    } catch (ZipException | EOFException | NoSuchFileException _) {
+      return Optional.empty();
+    }
   }
 
   /** Returns the topology of the next window of {@code snapshot}. */
@@ -108,13 +156,16 @@ public final class Backup {
       ClusterState state = decodeState(snapshot);
       Set<ContentHash> missing = state.getRetainedBlobs();
       BlobFiles files = new BlobFiles(disk);
-      while (archive.getNextEntry() != null) {
+      Set<String> entryNames = new HashSet<>();
+      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+        entryNames.add(entry.getName());
         byte[] blob = archive.readAllBytes();
         ContentHash hash = ContentHash.of(blob);
         if (missing.remove(hash)) {
           files.write(Map.of(hash, blob));
         }
       }
+      missing.removeIf(hash -> entryNames.contains(LOST_BLOB_PREFIX + hash));
       if (!missing.isEmpty()) {
         throw new ZipException(missing.size() + " blobs are missing");
       }

@@ -368,8 +368,7 @@ public final class ClusterState {
   /** Returns every blob that the state refers to, those that the next window needs first. */
   SequencedSet<ContentHash> getRetainedBlobs() {
     SequencedSet<ContentHash> hashes = new LinkedHashSet<>(getUpcomingTopologies().values());
-    routes.getSnapshots().reversed().forEach(snapshot -> hashes.add(snapshot.hash()));
-    routes.getEntries().forEach(entry -> hashes.addAll(entry.payload().listBlobs()));
+    hashes.addAll(listRouteBlobs());
     List<CommittedWindow> recent =
         windows.copyTail(windows.getTailIndex(), windows.getEndIndex()).reversed();
     recent.stream()
@@ -384,6 +383,21 @@ public final class ClusterState {
       hashes.add(window.verdictHash());
     }
     archive.listPages().stream().flatMap(ArchivePage::streamBlobs).forEach(hashes::add);
+    return hashes;
+  }
+
+  /** Returns whether the blob holds a topology, routes or the last checkpoint. */
+  boolean isNeededByNextWindow(ContentHash hash) {
+    CommittedWindow lastWindow = getLastWindow();
+    return getRetainedTopologies().containsValue(hash)
+        || listRouteBlobs().contains(hash)
+        || (lastWindow != null && lastWindow.checkpointHash().equals(hash));
+  }
+
+  private List<ContentHash> listRouteBlobs() {
+    List<ContentHash> hashes = new ArrayList<>();
+    routes.getSnapshots().reversed().forEach(snapshot -> hashes.add(snapshot.hash()));
+    routes.getEntries().forEach(entry -> hashes.addAll(entry.payload().listBlobs()));
     return hashes;
   }
 

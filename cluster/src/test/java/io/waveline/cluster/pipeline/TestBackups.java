@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 final class TestBackups {
   private TestBackups() {}
@@ -38,16 +39,16 @@ final class TestBackups {
   }
 
   private static byte[] fetchBlob(PipelineCluster cluster, Analyzer analyzer, ContentHash hash) {
-    List<byte[]> blobs = new ArrayList<>();
+    return findBlob(cluster, analyzer, hash)
+        .orElseThrow(() -> new AssertionError("no node has blob " + hash));
+  }
+
+  static Optional<byte[]> findBlob(PipelineCluster cluster, Analyzer analyzer, ContentHash hash) {
+    List<Optional<byte[]>> results = new ArrayList<>();
     analyzer
         .getBlobs()
-        .fetch(
-            hash,
-            blobs::add,
-            failure -> {
-              throw new AssertionError(failure);
-            });
-    cluster.waitUntil(() -> !blobs.isEmpty());
-    return blobs.getFirst();
+        .fetch(hash, blob -> results.add(Optional.of(blob)), _ -> results.add(Optional.empty()));
+    cluster.waitUntil(() -> !results.isEmpty());
+    return results.getFirst();
   }
 }

@@ -1,0 +1,76 @@
+package io.waveline.cluster.pipeline;
+
+import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.waveline.cluster.Analyzer;
+import io.waveline.cluster.state.Backup;
+import io.waveline.cluster.state.ClusterState;
+import io.waveline.common.ContentHash;
+import io.waveline.consensus.ControlLog;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LostBlobBackupTest {
+  private static final int WINDOW_COUNT = 30;
+
+  private final PipelineCluster cluster = new PipelineCluster(1);
+
+  @BeforeEach
+  void publishWindows() {
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(0, WINDOW_COUNT);
+    cluster.waitUntil(sender::isResolved);
+    cluster.simulation.getMachine("sender0").kill();
+  }
+
+  @Test
+  void backupOmitsALostVerdict() throws IOException {
+    ClusterState state = cluster.getAnalyzer(0).getState();
+    ContentHash verdictHash = state.getRecentWindow(getWindowStartMs(0)).verdictHash();
+    cluster.getMachine(0).kill();
+    cluster.getMachine(0).getDisk().corrupt("blobs/" + verdictHash);
+    cluster.startNode(0);
+    cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
+    Analyzer analyzer = cluster.getAnalyzer(0);
+    ByteArrayOutputStream archive = new ByteArrayOutputStream();
+
+    Backup.writeArchive(
+        analyzer.getState().encodeSnapshot(),
+        hash ->
+            TestBackups.findBlob(cluster, analyzer, hash)
+                .orElseThrow(() -> new Backup.LostBlobException(hash)),
+        archive);
+
+    TestBackups.restoreDisk(cluster, 0, archive.toByteArray());
+    cluster.startNode(0);
+    cluster.getAnalyzer(0).getControlLog().requestFounding(ControlLog.NO_TIMEOUT);
+    cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(WINDOW_COUNT, WINDOW_COUNT + 1);
+    cluster.waitUntil(sender::isResolved);
+    cluster.assertOfflineDigests(0, WINDOW_COUNT + 1);
+  }
+
+  @Test
+  void backupFailsWithoutTheTopologyOrTheLastCheckpoint() {
+    ClusterState state = cluster.getAnalyzer(0).getState();
+    for (ContentHash lostHash :
+        List.of(state.getTopologyHash(Long.MAX_VALUE), state.getLastWindow().checkpointHash())) {
+      Backup.BlobSource blobs =
+          hash -> {
+            if (hash.equals(lostHash)) {
+              throw new Backup.LostBlobException(hash);
+            }
+            return new byte[0];
+          };
+
+      assertThatThrownBy(
+              () -> Backup.writeArchive(state.encodeSnapshot(), blobs, new ByteArrayOutputStream()))
+          .hasMessageContaining(lostHash.toString());
+    }
+  }
+}
