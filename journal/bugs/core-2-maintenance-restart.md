@@ -14,3 +14,4 @@ elsewhere fails the step instead of miscounting.
 **Cost.** Such a window is counted from the start if the attempt changes.
 
 **Test.** `MaintenanceChangesTest.restartAtEveryStageOfAWindowCountsItsFlowsOnce`. Two of its four rows failed before the fix.
+The simulation's `INPUT_CHANGES` does the same at random stages, with changes of the topology, and catches the planted bug `restarted-maintenance`.

@@ -230,6 +230,7 @@ final class ClusterRun {
     List<FaultKind> kinds = new ArrayList<>(options.faultKinds());
     if (kinds.isEmpty()) {
       Collections.addAll(kinds, FaultKind.values());
+      kinds.remove(FaultKind.INPUT_CHANGES);
       Collections.shuffle(kinds, random);
       int[] kindCounts = {1, 2, 3, 5, 8, kinds.size()};
       kinds = kinds.subList(0, kindCounts[random.nextInt(kindCounts.length)]);

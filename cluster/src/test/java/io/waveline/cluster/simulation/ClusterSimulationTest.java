@@ -111,6 +111,17 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void countsFlowsOnceWhenInputsChangeAtEveryStageOfAWindow() {
+    StringBuilder trace = new StringBuilder();
+    for (long seed = 1; seed <= 4; seed++) {
+      Options options = new Options(5, List.of(FaultKind.INPUT_CHANGES), false, 0);
+      Result result = ClusterRun.runSeed(seed, options, trace::append);
+      assertThat(result.comparedWindowCount()).isEqualTo(result.windowCount());
+    }
+    assertThat(trace).contains("model lag to 1", "model lag to 2", "changes the topology");
+  }
+
+  @Test
   void findsTextOfEveryPlantedBug() throws IOException {
     try (Stream<Path> bugs = Files.list(Path.of("src/test/planted-bugs"))) {
       for (Path bug : bugs.toList()) {

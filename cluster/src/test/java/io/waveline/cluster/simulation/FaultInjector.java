@@ -21,6 +21,7 @@ final class FaultInjector {
   private final ActiveFaults active;
   private final DiskFaults diskFaults;
   private final MembershipChanges membership;
+  private final InputChanges inputChanges;
 
   /** Whether faults that overlap always leave a majority, which makes P4 apply throughout. */
   private final boolean keepsMajority;
@@ -37,6 +38,7 @@ final class FaultInjector {
     this.active = new ActiveFaults(cluster);
     this.diskFaults = new DiskFaults(cluster, active);
     this.membership = new MembershipChanges(cluster, diskFaults);
+    this.inputChanges = new InputChanges(cluster, () -> ended);
     cluster.onFatalStep =
         host ->
             stopHosts(
@@ -117,6 +119,7 @@ final class FaultInjector {
       case PARTIAL_UPGRADE -> upgradeBareMajority(name);
       case MAINTENANCE ->
           !hosts.isEmpty() && cluster.maintenance.startMaintenance(hosts.getFirst(), durationMs);
+      case INPUT_CHANGES -> inputChanges.start();
       case DRAIN_REQUESTS -> cluster.drains.requestDrains();
       case OPERATOR_SUPERSEDE -> !hosts.isEmpty() && supersedeAlarm(hosts.getFirst());
     };

@@ -58,5 +58,7 @@ enum FaultKind {
   /** Not a fault: several clients ask to drain the links of one switch. */
   DRAIN_REQUESTS,
   /** Not a fault: an operator supersedes the open alarm. */
-  OPERATOR_SUPERSEDE
+  OPERATOR_SUPERSEDE,
+  /** Not a fault: see {@link InputChanges}. A run has it only on request. */
+  INPUT_CHANGES
 }
