@@ -14,6 +14,17 @@ because the old relay exited with "unsupported template format version 5". The o
 
 **Cause,** from reading. `Sender` always sends `FrameCodec.NUMBERED_ROUTES`, and the relay rewrites its file `templates` in the new version.
 
-**Still open.** No fix was tried.
+The procedure also started the analyzers from copies of their data directories, so the cluster reused offsets and dropped the later alarms without an event.
 
-**Test.** `ReleasedTemplatesTest.savesTheTemplatesOfAnEarlierReleaseInAVersionThatItReads` is expected to fail. It shows only the relay's half, because the route feed's half needs an analyzer of the old release.
+**Fix.** The way back is now a restore of the backup that the old release wrote, with the old release on every sender. Offsets then continue above the
+time of the restore, and a712c322 publishes its restore event. a09a53a7 has no such event, so the operator supersedes the later alarms first.
+A relay that has restored templates of version 4 or less saves them as version 4, with the later fields at the end, where a09a53a7 ignores them.
+
+**Measured.** `bin/check-upgrade rollback` passed for a09a53a7 and a712c322, with three analyzers and IPFIX: the fault was raised again at a new
+offset, and the records that the new relay had spooled were counted. With sFlow and without the checks of alarms, a712c322 counted them too. a09a53a7
+published those windows as incomplete and without records, and complete ones from the downgrade of the relay on.
+
+**Cost.** Going back loses the history since the backup, as the copies did.
+
+**Tests.** In `ReleasedTemplatesTest`: `savesTheTemplatesOfAnEarlierReleaseInAVersionThatItReads`, `savesNewTemplatesInVersion5` and
+`savesAConstantDefectForBothReleases`. `bin/check-upgrade rollback` needs a build of the old release, so it is not in CI.
