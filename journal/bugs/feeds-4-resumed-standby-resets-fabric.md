@@ -13,6 +13,6 @@ it marks.
 switches are then unknown. An independent standby that prints a watermark before any table or `unknown` line equals a resumed log. That
 watermark asserts that no change is missing, so it is believed.
 
-**Test.** `TakeoverTest.standbyResetsUnstatedSwitchesUnlessItsInputBeginsWithAWatermark`.
+**Undone** by the fix in resumed-standby.md, because believing that watermark gave wrong routes.
 
 **Cost.** A standby that connects slowly needs the `unknown` line for its region.

@@ -10,10 +10,25 @@ the default route.
 **Fix.** A writer sends no sweeps if its input begins with a watermark, or if it followed another writer and the cluster has since been
 restored. The restored routes that it has not stated stay unknown.
 
-**Remains** as `resumed-after-restore`. A sender that is started after the restore, at a change, equals a feed whose plain table has that
-one route. The manual promises that such a table replaces the restored one, so it is still swept. A route that is in neither the backup nor
-the resumed input is also missing until the next table.
-
-**Test.** `RouteWriterTest`, with an expected failure for the remainder.
+**Test.** `RouteWriterTest`.
 
 **Cost.** Such a feed needs `--full-tables` or snapshots to withdraw restored routes that it never names.
+
+## resumed-after-restore
+
+**Symptom.** A sender that was started after the restore, at a change, still swept that switch's other routes. So did a second sender
+after one that had left them unknown. A route that was in neither the backup nor the resumed input was missing, so flows were traced over a
+shorter prefix.
+
+**Fix.** Only a writer that began on a cluster without routes sweeps by itself. For any other, admission takes the first batch for tables
+only if it names every switch of the writer, and there are several. If the input begins after the backup's watermark, the restored switches
+stay unknown until a snapshot or such a batch, because changes do not show which prefixes were added in between.
+
+**Equal inputs.** A resumed input whose first batch changes every switch equals one that begins with plain tables, and is taken for one.
+
+**Test.** `RouteWriterTest`, `TakeoverTest.plainLinesAfterARestoreAreTablesOnlyIfTheyBeginWithEverySwitch` and
+`RouteTakeoverPropertyTest.knownRoutesAreTrueAfterResumedStandbysAndRestores`. The case of `RouteWriterTest` without a predecessor began on
+a cluster with a watermark and an epoch, which is a restored one. It now begins on an empty cluster.
+
+**Cost.** After a restore, plain tables that lack a switch or span several batches need `--full-tables`. There are three new marks between a
+feed and the analyzers, which are therefore upgraded first. The log has one new mark, from analysis version 13 on.

@@ -14,7 +14,7 @@ all its regions, so a forgotten `unknown` line is safe too. A snapshot that a re
 **Rejected.** Dating the region's mark at the takeover would lose against a pending snapshot of the primary. Resetting all switches at every
 takeover would empty the fabric at each `routes send` of one change.
 
-**Remains.** A standby that was resumed in the middle of its input looks like one with plain tables, and leaves the other switches known.
+resumed-standby.md has the case of a standby that was resumed in the middle of its input.
 
 **Test.** `TakeoverTest` and `RouteTakeoverPropertyTest`.
 

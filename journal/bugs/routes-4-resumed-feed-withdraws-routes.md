@@ -11,8 +11,7 @@ cluster had only the changed route, and traced flows exactly over the wrong spin
 snapshots sends no sweeps. A stream that resumes inside a snapshot was refused. The end of that snapshot is now a mark that changes nothing if
 the cluster has the snapshot, and otherwise makes the switch unknown.
 
-**Remains.** Before its first snapshot, a resumed input looks like plain tables. That matters only in a restored cluster, where the manual asks
-for the input from its beginning.
+Before its first snapshot, a resumed input looks like plain tables. feeds-6-restore-after-resume-withdraws-routes.md has that case.
 
 **Test.** `TakeoverTest` and `RouteTakeoverPropertyTest`.
 

@@ -6,7 +6,6 @@ import static io.waveline.fabric.LiveDerivationTest.deriveTakeover;
 import static io.waveline.fabric.LiveDerivationTest.formatEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.forwarding.CompactedFeed;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
@@ -81,7 +80,6 @@ final class DerivedTakeoverTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "ended-successor", message = "tables at 13001 ms")
   void tiedEventsApplyIfTheSuccessorEndsBehindTheCommittedWatermark() throws Exception {
     assertTiedEventsApplyAfterAnotherWatermark(3, 13_000);
   }

@@ -3,7 +3,6 @@ package io.waveline.fabric;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.forwarding.CompactedFeed;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.forwarding.RoutingView;
@@ -13,6 +12,7 @@ import io.waveline.fabric.routes.RouteValidator;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,7 +74,6 @@ final class TakeoverTest {
 
   /** The standby's input lacks its first lines, so its change of s1 looks like a plain table. */
   @Test
-  @ExpectedFailure(bug = "resumed-standby", message = "t1 is unknown")
   void switchThatAResumedStandbyHasNotStatedIsUnknown() throws IOException {
     takeOver(false, formatSnapshot(1_000), 10_000);
     CompactedFeed standby = new CompactedFeed(/* replacesTables= */ false);
@@ -88,8 +87,7 @@ final class TakeoverTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void standbyResetsUnstatedSwitchesUnlessItsInputBeginsWithAWatermark(boolean isResumed)
-      throws IOException {
+  void standbyResetsUnstatedSwitchesWhereverItsInputBegins(boolean isResumed) throws IOException {
     takeOver(false, formatSnapshot(1_000), 10_000);
     CompactedFeed standby = new CompactedFeed(/* replacesTables= */ false);
     if (isResumed) {
@@ -101,7 +99,47 @@ final class TakeoverTest {
     RouteBatch takeover = standby.createTakeover(10_000);
     history.apply(takeover.expandRegions(_ -> List.of("t1", "s1")));
 
-    assertThat(isUnknownAt(13_000)).isEqualTo(!isResumed);
+    assertThat(isUnknownAt(13_000)).isTrue();
+  }
+
+  /**
+   * Its change shows that the standby follows t1. After 10,000 ms, earlier changes may be missing.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {8_000, 12_000})
+  void resumedStandbyContinuesANamedSwitchUnlessItBeginsAfterTheWatermark(long changeMs)
+      throws IOException {
+    takeOver(false, formatSnapshot(1_000), 10_000);
+    CompactedFeed standby = new CompactedFeed(/* replacesTables= */ false);
+    standby.addBatch(parseLines(formatRoute(changeMs, "0.0.0.0/0", 12), 13_000));
+    standby.recordPredecessor();
+    standby.recordStandby();
+
+    commitBatch(standby.createTakeover(10_000));
+
+    assertThat(isUnknownAt(13_000)).isEqualTo(changeMs > 10_000);
+  }
+
+  /** A resumed run leaves t1 unknown. The plain tables of all switches then replace its routes. */
+  @Test
+  void plainLinesAfterARestoreAreTablesOnlyIfTheyBeginWithEverySwitch() throws IOException {
+    takeOver(false, formatSnapshot(1_000), 10_000);
+    history.markRestored();
+
+    takeOverAfterRestore(formatRoute(12_000, "0.0.0.0/0", 11), 13_000);
+    assertThat(isUnknownAt(13_000)).as("t1 is unknown after its change").isTrue();
+
+    String tables =
+        new RouteValidator(topology)
+            .listSwitches("").stream()
+                .map(name -> formatRoute(14_000, "0.0.0.0/0", 12).replace("t1", name))
+                .collect(Collectors.joining());
+    takeOverAfterRestore(tables, 15_000);
+
+    RoutingHistory expected = new RoutingHistory();
+    expected.apply(parseLines(tables, 15_000));
+    assertThat(getView(15_000, 15_000).getDigest())
+        .isEqualTo(expected.getView(topology, 15_000, 15_000).getDigest());
   }
 
   @Test
@@ -128,8 +166,11 @@ final class TakeoverTest {
     CompactedFeed feed = takeOver(false, lines, 10_000);
     feed.addBatch(parseLines("", 60_000));
     commitBatch(feed.createTakeover(50_000));
+    feed.addBatch(parseLines("", 160_000));
+    commitBatch(feed.createTakeover(150_000));
 
-    assertThat(List.of(isUnknownAt(10_000), isUnknownAt(60_000))).containsOnly(region.isEmpty());
+    assertThat(LongStream.of(10_000, 60_000, 160_000).mapToObj(this::isUnknownAt))
+        .containsOnly(region.isEmpty());
   }
 
   @Test
@@ -143,7 +184,6 @@ final class TakeoverTest {
 
   /** Another writer has rewound the watermark to 10 s while this feed kept running. */
   @Test
-  @ExpectedFailure(bug = "known-19", message = "t1 is unknown")
   void liveFeedRestatesAllRoutesAfterARewindOfFiftySeconds() throws IOException {
     CompactedFeed feed = takeOver(false, formatSnapshot(1_000), 10_000);
     for (long timeMs = 11_000; timeMs <= 60_000; timeMs += 1_000) {
@@ -164,10 +204,20 @@ final class TakeoverTest {
     return feed;
   }
 
+  private void takeOverAfterRestore(String lines, long watermarkMs) throws IOException {
+    CompactedFeed feed = new CompactedFeed(/* replacesTables= */ false);
+    feed.addBatch(parseLines(lines, watermarkMs));
+    feed.recordPredecessor();
+    feed.recordAbsentWriter(history.getWatermarkMs());
+    commitBatch(feed.createTakeover(history.getWatermarkMs()));
+  }
+
   private void commitBatch(RouteBatch batch) {
+    RouteValidator validator = new RouteValidator(topology);
     history.apply(
         RouteBatch.decode(batch.encode())
-            .expandRegions(new RouteValidator(topology)::listSwitches));
+            .expandRegions(validator::listSwitches)
+            .resolveInitialRoutes(validator.listSwitches("")));
   }
 
   private boolean isUnknownAt(long timeMs) {

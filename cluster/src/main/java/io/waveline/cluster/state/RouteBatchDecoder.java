@@ -1,5 +1,7 @@
 package io.waveline.cluster.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
@@ -20,9 +22,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,7 @@ final class RouteBatchDecoder {
   private static final long MARK_BYTES = 192;
 
   private static final int MIN_VERSION_WITH_TABLE_STATEMENTS = 12;
+  private static final int MIN_VERSION_WITH_AWAITED_TABLES = 13;
 
   /**
    * A valid batch without marks of regions.
@@ -63,18 +68,28 @@ final class RouteBatchDecoder {
   /** True while an analyzer may lack the marks and rules of batch format version 4. */
   private final boolean requiresVersion3;
 
+  /** False while an analyzer may lack {@link RouteUpdate.Kind#AWAIT_TABLE}. */
+  private final boolean supportsAwaitedTables;
+
   private final BitSet mismatchedRows = new BitSet();
 
   /** The updates of switches that belong to another route feed than the submission's. */
   private final BitSet foreignRows = new BitSet();
 
   private final Set<ContentHash> upcomingTopologies = new HashSet<>();
+
+  /**
+   * For each retained topology, the stated time from which its feeds no longer write its switches.
+   * It is empty while a change can be reverted, since the former feeds would then lack updates.
+   */
+  private final Map<ContentHash, Long> endTimesMs = new HashMap<>();
+
   private final Map<String, Set<String>> switchesByRegion = new HashMap<>();
 
-  /** If the batch resets regions: each switch's present feed, or else its first scheduled one. */
+  /** If {@link #needsSwitches}: each switch's present feed, or else its first scheduled one. */
   private final Map<String, String> feedsBySwitch = new LinkedHashMap<>();
 
-  private boolean hasRegionResets;
+  private boolean needsSwitches;
   private @Nullable RouteValidator currentValidator;
   private LongConsumer onAllocation = _ -> {};
 
@@ -92,6 +107,7 @@ final class RouteBatchDecoder {
     this.onRejected = onRejected;
     toleratesMismatch = submission.toleratesInventoryMismatch(state);
     requiresVersion3 = state.getLogVersion() < MIN_VERSION_WITH_TABLE_STATEMENTS;
+    supportsAwaitedTables = state.getLogVersion() >= MIN_VERSION_WITH_AWAITED_TABLES;
     retainedFromMs =
         state.hasTopology() ? state.getRetainedTopologies().firstKey() : Long.MAX_VALUE;
     if (state.hasTopology()) {
@@ -99,6 +115,13 @@ final class RouteBatchDecoder {
       upcomingTopologies.addAll(hashes);
       hashes.addAll(state.getRetainedTopologies().descendingMap().values());
       remainingTopologies.addAll(hashes);
+      if (hashes.size() > upcomingTopologies.size() && !state.getRoutes().hasPendingAssignment()) {
+        NavigableMap<Long, ContentHash> retained = state.getRetainedTopologies();
+        retained.forEach(
+            (fromMs, hash) ->
+                endTimesMs.put(
+                    hash, requireNonNullElse(retained.higherKey(fromMs), Long.MAX_VALUE)));
+      }
     }
   }
 
@@ -121,10 +144,14 @@ final class RouteBatchDecoder {
           batch.listMarks().stream()
               .filter(mark -> mark.kind() == RouteUpdate.Kind.UNKNOWN_REGION)
               .forEach(mark -> switchesByRegion.put(mark.deviceName(), new LinkedHashSet<>()));
-          hasRegionResets =
+          needsSwitches =
               batch.listMarks().stream()
                   .map(RouteUpdate::kind)
-                  .anyMatch(kind -> kind.isRegional() && kind != RouteUpdate.Kind.UNKNOWN_REGION);
+                  .anyMatch(
+                      kind ->
+                          kind.isFeedWide()
+                              || kind == RouteUpdate.Kind.RESET_REGION
+                              || kind == RouteUpdate.Kind.INITIAL_ROUTES);
           return () -> compareNextTopology(batch);
         });
   }
@@ -134,7 +161,7 @@ final class RouteBatchDecoder {
         || (mismatchedRows.isEmpty()
             && foreignRows.isEmpty()
             && switchesByRegion.isEmpty()
-            && !hasRegionResets)) {
+            && !needsSwitches)) {
       runStep(
           () -> {
             List<String> unknownNames = reportMismatches(batch);
@@ -151,13 +178,14 @@ final class RouteBatchDecoder {
                 topology ->
                     runStep(
                         () -> {
-                          compareRows(batch, topology, upcomingTopologies.contains(hash));
+                          compareRows(batch, topology, hash);
                           return () -> compareNextTopology(batch);
                         }),
                 () -> onRejected.accept(RouteAdmission.Outcome.ofRetry(""))));
   }
 
-  private void compareRows(RouteBatch batch, Topology topology, boolean isUpcoming) {
+  private void compareRows(RouteBatch batch, Topology topology, ContentHash hash) {
+    boolean isUpcoming = upcomingTopologies.contains(hash);
     RouteValidator validator = new RouteValidator(topology);
     currentValidator = currentValidator == null ? validator : currentValidator;
     for (Map.Entry<String, Set<String>> region : switchesByRegion.entrySet()) {
@@ -169,7 +197,7 @@ final class RouteBatchDecoder {
         }
       }
     }
-    if (hasRegionResets && isUpcoming) {
+    if (needsSwitches && isUpcoming) {
       for (int device = 0; device < topology.getSwitchCount(); device++) {
         feedsBySwitch.putIfAbsent(
             topology.getDeviceName(device), topology.getDevice(device).routeFeed());
@@ -178,7 +206,11 @@ final class RouteBatchDecoder {
     for (int row : foreignRows.stream().toArray()) {
       // Stated times order the last updates of a switch's former feed, but not a takeover's marks.
       RouteUpdate update = batch.getUpdates().get(row);
-      boolean isOrdered = !update.isResetMark() && !update.kind().endsFirstRoutes();
+      boolean isOrdered =
+          !update.isResetMark()
+              && !update.kind().endsFirstRoutes()
+              && validator.hasDevice(update.deviceName())
+              && update.statedTimeMs() < endTimesMs.getOrDefault(hash, Long.MAX_VALUE);
       if ((isUpcoming || isOrdered)
           && validator.isWritable(update.deviceName(), submission.regions())) {
         foreignRows.clear(row);
@@ -245,24 +277,33 @@ final class RouteBatchDecoder {
 
   /** A writer resets no switch of another writer's regions. */
   private List<String> listSwitches(RouteUpdate mark) {
-    RegionSet writerFeeds = RegionSet.ofFeed(submission.regions());
     List<String> names =
         mark.kind() == RouteUpdate.Kind.UNKNOWN_REGION
             ? List.copyOf(switchesByRegion.getOrDefault(mark.deviceName(), Set.of()))
-            : feedsBySwitch.entrySet().stream()
-                .filter(entry -> writerFeeds.contains(entry.getValue()))
-                .filter(
-                    entry ->
-                        mark.kind() == RouteUpdate.Kind.RESET_FEED
-                            || entry.getValue().equals(mark.deviceName()))
-                .map(Map.Entry::getKey)
-                .toList();
+            : listWriterSwitches(
+                feed -> mark.kind().isFeedWide() || feed.equals(mark.deviceName()));
     onAllocation.accept(MARK_BYTES * names.size());
     return names;
   }
 
+  private List<String> listWriterSwitches(Predicate<String> isSelectedFeed) {
+    RegionSet writerFeeds = RegionSet.ofFeed(submission.regions());
+    return feedsBySwitch.entrySet().stream()
+        .filter(entry -> writerFeeds.contains(entry.getValue()))
+        .filter(entry -> isSelectedFeed.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   private Decoded encodeBatch(RouteBatch submitted, List<String> unknownNames) {
-    RouteBatch batch = submitted.expandMarks(this::listSwitches).convertForLog(requiresVersion3);
+    RouteBatch expanded =
+        submitted
+            .expandMarks(this::listSwitches)
+            .resolveInitialRoutes(listWriterSwitches(_ -> true));
+    if (needsSwitches && !supportsAwaitedTables) {
+      expanded = expanded.filterUpdates(update -> update.kind() != RouteUpdate.Kind.AWAIT_TABLE);
+    }
+    RouteBatch batch = expanded.convertForLog(requiresVersion3);
     byte[] encoded = submission.stamp() == null ? batch.encodeUnnumbered() : batch.encode();
     if (encoded.length > RouteAdmission.MAX_BATCH_BYTES) {
       throw new InvalidInputException(

@@ -194,6 +194,15 @@ public final class RouteLog {
         Math.min(committedMs, expiredFeeds.findEarliestWatermarkMs(RegionSet.ofFeed(regions))));
   }
 
+  /** Returns whether a change of the topology can still be reverted without moving a switch. */
+  boolean hasPendingAssignment() {
+    return entries.stream()
+        .anyMatch(
+            entry ->
+                entry.payload() instanceof RoutePayload.AssignFeeds assign
+                    && Math.max(assign.fromMs(), entry.previousWatermarkMs() + 1) > watermarkMs);
+  }
+
   boolean hasHadFeed(String region) {
     return feedRegions.contains(region);
   }

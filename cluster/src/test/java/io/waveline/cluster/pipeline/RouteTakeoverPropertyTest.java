@@ -19,6 +19,7 @@ import io.waveline.protocol.sender.RouteFeedOptions;
 import io.waveline.protocol.sender.Sender;
 import io.waveline.runtime.simulation.Simulation;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,6 +70,18 @@ final class RouteTakeoverPropertyTest {
   @MethodSource("listSeeds")
   @ValueSource(ints = 162)
   void knownRoutesAreTrueAndStatedRoutesAreKnown(int seed) throws IOException {
+    checkEvents(seed, /* resumesAnyInput= */ false);
+  }
+
+  /** Standbys, and the feeds of a restored cluster, also begin at any line of their input. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  @ValueSource(ints = {73, 177})
+  void knownRoutesAreTrueAfterResumedStandbysAndRestores(int seed) throws IOException {
+    checkEvents(seed, /* resumesAnyInput= */ true);
+  }
+
+  private void checkEvents(int seed, boolean resumesAnyInput) throws IOException {
     random = new Random(seed);
     cluster = new PipelineCluster(new Simulation(seed), 1, 1, 64 << 20, PipelineCluster.RETENTION);
     nowMs = Simulation.START_WALL_CLOCK_MS + cluster.simulation.getNowMs();
@@ -76,17 +89,22 @@ final class RouteTakeoverPropertyTest {
     loadTopology();
     FEED_NAMES.forEach(feed -> sources.add(new Source(feed)));
     runSeconds(8);
+    if (resumesAnyInput) {
+      publishWindow();
+    }
 
     for (int count = 0; count < 10; count++) {
       int index = random.nextInt(sources.size());
       Source source = sources.get(index);
-      switch (random.nextInt(6)) {
+      switch (random.nextInt(resumesAnyInput ? 10 : 6)) {
         case 0 -> failOver(index);
         case 1 -> resumeSource(source);
         case 2 -> repeatFile(source);
         case 3 -> moveSwitch();
         case 4 -> renameSwitch();
-        default -> source.toggleSwitch(pickSwitch());
+        case 5 -> source.toggleSwitch(pickSwitch());
+        case 6, 7 -> failOverToResumedStandby(index);
+        default -> restoreBackup();
       }
       runSeconds(8);
       assertStatedSwitchesAreKnown();
@@ -111,6 +129,45 @@ final class RouteTakeoverPropertyTest {
     primary.killSender();
     sources.set(index, sources.removeLast());
     events.add(nowMs + ": takeover of feed '" + primary.feed + "'");
+  }
+
+  private void failOverToResumedStandby(int index) throws IOException {
+    Source standby = new Source(sources.get(index).feed);
+    sources.add(standby);
+    standby.killSender();
+    runSeconds(random.nextInt(2, 10));
+    standby.resumeAtAnyLine();
+    runSeconds(random.nextInt(4, 10));
+    sources.get(index).killSender();
+    sources.set(index, sources.removeLast());
+    events.add(nowMs + ": takeover of '" + standby.feed + "' from line " + standby.startLine);
+  }
+
+  /** A backup needs a published window. */
+  private void publishWindow() throws IOException {
+    TestSender exporter = cluster.startSender("exporter", 0, 1);
+    exporter.sendWindows(0, 1);
+    exporter.sender.finish(() -> {});
+    do {
+      runSeconds(1);
+    } while (!exporter.isResolved());
+  }
+
+  private void restoreBackup() throws IOException {
+    ByteArrayOutputStream backup = new ByteArrayOutputStream();
+    TestBackups.writeArchive(cluster, backup);
+    runSeconds(random.nextInt(20));
+    TestBackups.restoreDisk(cluster, 0, backup.toByteArray());
+    cluster.startNode(0);
+    for (Source source : sources) {
+      if (random.nextBoolean()) {
+        source.killSender();
+        source.resumeAtAnyLine();
+      }
+      source.forgetTablesBeforeStart();
+      events.add(nowMs + ": restore, feed '" + source.feed + "' from line " + source.startLine);
+    }
+    runSeconds(8);
   }
 
   /** Resumes at any committed line, but {@code --full-tables} needs the first one. */
@@ -283,6 +340,11 @@ final class RouteTakeoverPropertyTest {
     /** The reached switches whose tables were printed while they belonged to this feed. */
     final Set<String> statedSwitches = new HashSet<>();
 
+    /** The index of the first line of each switch's latest table. */
+    final Map<String, Integer> tableLines = new HashMap<>();
+
+    int startLine;
+
     private Optional<Sender> sender = Optional.empty();
     private String host = "";
     private int nextLine;
@@ -315,6 +377,7 @@ final class RouteTakeoverPropertyTest {
           printedSwitches.add(name) && hasPlainTables
               ? RouteFeedModel.formatRoutes(timeMs, getName(name), table)
               : RouteFeedModel.formatSnapshot(timeMs, getName(name), table);
+      tableLines.put(name, lines.size());
       text.lines().forEach(line -> lines.add(line + "\n"));
       reachedSwitches.add(name);
       if (getFeed(name).equals(feed)) {
@@ -332,7 +395,17 @@ final class RouteTakeoverPropertyTest {
     void startSender(int firstLine) {
       host = "feed" + machineCount++;
       sender = Optional.of(createSender(host, RouteFeedOptions.Timing.LIVE));
+      startLine = firstLine;
       nextLine = firstLine;
+    }
+
+    void resumeAtAnyLine() {
+      startSender(hasPlainTables ? 0 : random.nextInt(lines.size()));
+      forgetTablesBeforeStart();
+    }
+
+    void forgetTablesBeforeStart() {
+      statedSwitches.removeIf(name -> tableLines.getOrDefault(name, 0) < startLine);
     }
 
     void killSender() {

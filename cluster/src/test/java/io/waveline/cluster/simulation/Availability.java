@@ -11,9 +11,6 @@ final class Availability {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** A feed keeps its batches for this long, and afterwards only the tables that they give. */
-  private static final long FEED_MEMORY_MS = 10_000;
-
   private final SimulatedCluster cluster;
   private long availableSinceMs;
   private long majorityLostMs = NEVER;
@@ -25,7 +22,6 @@ final class Availability {
   /** The total time in which a region has had no working route feed. */
   private long feedOutageMs;
 
-  private boolean hasLongFeedRewind;
   private long maxDelayMs;
   private long measuredFromMs;
 
@@ -49,15 +45,6 @@ final class Availability {
   /** The reconnection of a feed can use up a third of the timeout. */
   boolean mayHaveExpiredFeed() {
     return feedOutageMs >= RouteFeedTimer.TIMEOUT_MS * 2 / 3;
-  }
-
-  /** Call it when a takeover has taken a region's watermark back by {@code rewindMs}. */
-  void recordFeedRewind(long rewindMs) {
-    hasLongFeedRewind |= rewindMs >= FEED_MEMORY_MS;
-  }
-
-  boolean mayHaveUnknownRoutes() {
-    return mayHaveExpiredFeed() || hasLongFeedRewind;
   }
 
   /** Call it when a feed has expired. */

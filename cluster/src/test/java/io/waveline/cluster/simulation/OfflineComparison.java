@@ -146,11 +146,11 @@ final class OfflineComparison {
   }
 
   /**
-   * When a feed expires, is rewound and returns is the control log's decision, so such a window
-   * takes the cluster's routes. Those that it calls known must be the fabric's.
+   * When a feed expires and returns is the control log's decision, so such a window takes the
+   * cluster's routes. Those that it calls known must be the fabric's.
    */
   private static WindowContext applyUnknownSpans(WindowContext context, SimulatedCluster cluster) {
-    if (!cluster.availability.mayHaveUnknownRoutes()
+    if (!cluster.availability.mayHaveExpiredFeed()
         || SimulatedCluster.toRunTimeMs(context.startMs()) < 0) {
       return context;
     }

@@ -1,7 +1,6 @@
 package io.waveline.cluster.simulation;
 
 import io.waveline.cluster.Analyzer;
-import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.cluster.state.RouteAdmission;
 import io.waveline.cluster.state.RouteSubmission;
@@ -20,31 +19,19 @@ record StaleRouteWriter(SimulatedCluster cluster, AnalyzerHost host) {
   private static final long MIN_PAUSE_MS = 8_000;
 
   boolean takeOver(long pauseMs) {
-    requestStatus(status -> submitTakeover(status.epoch() + 1, pauseMs));
+    requestStatus(
+        status ->
+            submitBatch(
+                new WriterStamp("stale", status.epoch() + 1, 1),
+                List.of(),
+                outcome -> {
+                  if (outcome.result() == CommandResult.ACCEPTED) {
+                    cluster.trace("FAULT stale route writer on " + host);
+                    cluster.simulation.schedule(
+                        MIN_PAUSE_MS + pauseMs, () -> sendWrongTable(status.epoch() + 1));
+                  }
+                }));
     return host.isReady();
-  }
-
-  private void submitTakeover(long epoch, long pauseMs) {
-    if (!host.isReady()) {
-      return;
-    }
-    ClusterState state = host.getAnalyzer().getState();
-    long rewindMs =
-        state.getRegionWatermarksMs().values().stream()
-            .mapToLong(watermarkMs -> watermarkMs - state.getRoutingWatermarkMs())
-            .max()
-            .orElse(0);
-    submitBatch(
-        new WriterStamp("stale", epoch, 1),
-        List.of(),
-        outcome -> {
-          if (outcome.result() == CommandResult.ACCEPTED) {
-            cluster.trace(
-                "FAULT stale route writer on %s, %d ms behind a feed".formatted(host, rewindMs));
-            cluster.availability.recordFeedRewind(rewindMs);
-            cluster.simulation.schedule(MIN_PAUSE_MS + pauseMs, () -> sendWrongTable(epoch));
-          }
-        });
   }
 
   private void sendWrongTable(long epoch) {

@@ -54,6 +54,9 @@ public final class DerivedRouteFeed {
   private long inputWatermarkMs = -1;
   private long watermarkMs = -1;
 
+  /** When the latest events took effect, or the time of the full tables. */
+  private long latestChangeMs;
+
   public DerivedRouteFeed(Topology topology, RouteFeedWriter writer, Consumer<String> warnings) {
     this.topology = topology;
     this.routes = new ShortestPathRoutes(topology);
@@ -116,6 +119,7 @@ public final class DerivedRouteFeed {
         }
         if (hasEnded) {
           finishFeed(nowMs + MAX_DISORDER_MS);
+          writeFinalSnapshots();
           return;
         }
         long dueMs = nowMs - maxDelayMs;
@@ -175,6 +179,21 @@ public final class DerivedRouteFeed {
     writeWatermark(Math.max(Math.max(startMs, inputWatermarkMs), eventsMs));
   }
 
+  /**
+   * A feed that ends behind the cluster's watermark resets no table. Its changes alone would leave
+   * the routes that a predecessor derived from only some of the events. The snapshots have the
+   * stated time of the latest event, so they replace no route of a later one.
+   */
+  private void writeFinalSnapshots() throws IOException {
+    for (int device = 0; device < topology.getSwitchCount(); device++) {
+      if (!unknownSwitches.get(device)) {
+        writeSnapshot(device, watermarkMs, latestChangeMs);
+      }
+    }
+    writer.writeWatermark(watermarkMs);
+    writer.flush();
+  }
+
   /** Writes the routes up to {@code timeMs}, and then the watermark. */
   private void writeWatermark(long timeMs) throws IOException {
     if (timeMs <= watermarkMs || timeMs < startMs) {
@@ -184,10 +203,12 @@ public final class DerivedRouteFeed {
     List<List<LinkEvent>> groups = groupEvents(linkStates.removeEventsThrough(timeMs), fromMs);
     if (watermarkMs < startMs) {
       fromMs = writeFullTables(groups);
+      latestChangeMs = fromMs;
     }
     for (List<LinkEvent> group : groups) {
       applyEvents(group);
-      for (RouteUpdate update : routes.deriveUpdates(Math.max(fromMs, group.getLast().timeMs()))) {
+      latestChangeMs = Math.max(fromMs, group.getLast().timeMs());
+      for (RouteUpdate update : routes.deriveUpdates(latestChangeMs)) {
         writer.writeUpdate(update);
       }
     }
@@ -248,7 +269,7 @@ public final class DerivedRouteFeed {
     List<RouteUpdate> tables = routes.deriveUpdates(timeMs);
     if (isLive) {
       for (int device = 0; device < topology.getSwitchCount(); device++) {
-        writeSnapshot(device, timeMs);
+        writeSnapshot(device, timeMs, timeMs);
       }
     } else {
       for (RouteUpdate update : tables) {
@@ -258,9 +279,10 @@ public final class DerivedRouteFeed {
     return timeMs;
   }
 
-  private void writeSnapshot(int device, long timeMs) throws IOException {
+  private void writeSnapshot(int device, long timeMs, long statedTimeMs) throws IOException {
     writer.writeSnapshot(
         timeMs,
+        statedTimeMs,
         topology.getDeviceName(device),
         routes.listRoutes(device, timeMs),
         /* isOrderVerified= */ false);
@@ -287,7 +309,7 @@ public final class DerivedRouteFeed {
     }
     unknownSwitches.andNot(switches);
     for (int device : unknownSwitches.stream().toArray()) {
-      writeSnapshot(device, timeMs);
+      writeSnapshot(device, timeMs, timeMs);
     }
     unknownSwitches = switches;
   }

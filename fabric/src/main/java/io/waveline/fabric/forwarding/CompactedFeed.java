@@ -20,8 +20,19 @@ import org.jspecify.annotations.Nullable;
  * batches. From these it can take over at any time, whatever the cluster has received before.
  */
 public final class CompactedFeed {
-  /** The takeover of a slower writer can take the committed watermark back a little. */
-  private static final long RECENT_SPAN_MS = 10_000;
+  /**
+   * Another writer's takeover can take the committed watermark back to the routing watermark, which
+   * waits up to 45 s for the feed of another region.
+   */
+  private static final long RECENT_SPAN_MS = 60_000;
+
+  /**
+   * Applies instead while the recent batches have over {@link #MAX_RECENT_UPDATE_COUNT} updates.
+   */
+  private static final long MIN_RECENT_SPAN_MS = 10_000;
+
+  /** Limits the memory of the recent batches, and what they add to a takeover. */
+  private static final long MAX_RECENT_UPDATE_COUNT = 1_000_000;
 
   private static final long NOT_BEHIND = Long.MIN_VALUE;
   private static final long NOT_STARTED = Long.MAX_VALUE;
@@ -51,8 +62,16 @@ public final class CompactedFeed {
   /** Whether the input begins with a watermark or inside a snapshot, and so after its tables. */
   private boolean isContinuation;
 
-  /** See {@link #recordLostPredecessor}. */
-  private boolean hasLostPredecessor;
+  /** See {@link #recordPredecessor}. */
+  private boolean hasPredecessor;
+
+  /** Whether the input begins after the watermark of a cluster that may have been restored. */
+  private boolean followsRestoreGap;
+
+  /** The devices with routes in the first batch. */
+  private Set<String> initialDevices = Set.of();
+
+  private long recentUpdateCount;
 
   /** The earliest time in the first batch. The input has no change before it. */
   private long startMs = NOT_STARTED;
@@ -67,7 +86,7 @@ public final class CompactedFeed {
 
   /**
    * With {@code replacesTables}, each device's first routes count as a snapshot. Without it they
-   * replace only restored routes, and are otherwise changes.
+   * replace at most the routes that a reset has made unknown, and are otherwise changes.
    */
   public CompactedFeed(boolean replacesTables) {
     tableMarker = replacesTables ? new FullTableMarker() : null;
@@ -76,6 +95,7 @@ public final class CompactedFeed {
   /** Records the next batch of the input, and returns what the active writer sends for it. */
   public RouteBatch addBatch(RouteBatch input) {
     if (startMs == NOT_STARTED) {
+      initialDevices = Set.copyOf(input.getDeviceNames());
       startMs = Math.min(input.findEarliestTimeMs(), input.getWatermarkMs());
       isContinuation = input.getUpdateCount() == 0;
     }
@@ -88,9 +108,10 @@ public final class CompactedFeed {
     watermarkMs = Math.max(watermarkMs, batch.getWatermarkMs());
     if (batch.getUpdateCount() > 0) {
       recentBatches.add(batch);
+      recentUpdateCount += batch.getUpdateCount();
     }
     if (awaitedWatermarkMs != NOT_BEHIND && watermarkMs > awaitedWatermarkMs) {
-      if (!deviceMarkTimesMs.isEmpty() || !regionMarkTimesMs.isEmpty()) {
+      if (hasStoodBy || !deviceMarkTimesMs.isEmpty() || !regionMarkTimesMs.isEmpty()) {
         return createTakeover(awaitedWatermarkMs);
       }
       awaitedWatermarkMs = NOT_BEHIND;
@@ -110,27 +131,39 @@ public final class CompactedFeed {
   }
 
   /**
-   * Records that another writer was active beside this live one, so their inputs are independent.
-   * If this one marks its tables, its takeover leaves no switch known that it has not stated.
+   * Records that another writer was active beside this live one, so their inputs may be
+   * independent. A takeover then leaves no switch known that this input has not named.
    */
   public void recordStandby() {
     hasStoodBy = true;
   }
 
   /**
-   * Records that the input began after another writer's, and that the cluster has lost that
-   * writer's state in a restore. The first lines may be changes, so they withdraw no other route.
+   * Records that the cluster had routes before this input began. The input may then be resumed, and
+   * its first plain lines may be changes.
    */
-  public void recordLostPredecessor() {
-    hasLostPredecessor = true;
+  public void recordPredecessor() {
+    hasPredecessor = true;
+  }
+
+  /**
+   * Records that the cluster has the watermark {@code committedMs} and no writer, as after a
+   * restore. An input that begins later may lack changes of the restored tables.
+   */
+  public void recordAbsentWriter(long committedMs) {
+    followsRestoreGap |= hasPredecessor && beginsAfter(committedMs);
   }
 
   /** Frees the batches that a cluster with the watermark {@code committedMs} has no use for. */
   public void compactBatches(long committedMs) {
     while (!recentBatches.isEmpty()
-        && recentBatches.getFirst().findLatestTimeMs() + RECENT_SPAN_MS
+        && recentBatches.getFirst().findLatestTimeMs()
+                + (recentUpdateCount > MAX_RECENT_UPDATE_COUNT
+                    ? MIN_RECENT_SPAN_MS
+                    : RECENT_SPAN_MS)
             <= Math.min(committedMs, watermarkMs)) {
       RouteBatch batch = recentBatches.removeFirst();
+      recentUpdateCount -= batch.getUpdateCount();
       for (RouteUpdate mark : batch.listMarks()) {
         if (mark.kind() == Kind.SNAPSHOT) {
           latestSnapshotMs = Math.max(latestSnapshotMs, mark.statedTimeMs());
@@ -160,12 +193,15 @@ public final class CompactedFeed {
     Consumer<RouteUpdate> output =
         update -> columns.add(update.withTimeMs(Math.max(fromMs, update.timeMs())));
     awaitedWatermarkMs = watermarkMs > committedMs ? NOT_BEHIND : committedMs;
+    if (followsRestoreGap) {
+      output.accept(RouteUpdate.createMark(Kind.AWAIT_FEED, fromMs, ""));
+    }
     if (committedMs != Long.MIN_VALUE && awaitedWatermarkMs == NOT_BEHIND) {
-      if (hasStoodBy && !isContinuation && marksAllTables()) {
-        output.accept(RouteUpdate.createMark(Kind.RESET_FEED, fromMs, ""));
+      if (hasStoodBy) {
+        addStandbyResets(committedMs, output);
       }
       // An input that starts after fromMs may lack changes, so only its marks determine routes.
-      long restatedMs = startMs > fromMs ? Long.MAX_VALUE : Math.max(fromMs, tablesMs);
+      long restatedMs = beginsAfter(committedMs) ? Long.MAX_VALUE : Math.max(fromMs, tablesMs);
       listMarkedNames(regionMarkTimesMs, restatedMs)
           .forEach(name -> output.accept(RouteUpdate.createMark(Kind.RESET_REGION, fromMs, name)));
       listMarkedNames(deviceMarkTimesMs, restatedMs)
@@ -183,6 +219,29 @@ public final class CompactedFeed {
     addSweeps(tableTimesMs, afterTables);
     RouteBatch takeover = new RouteBatch(columns, watermarkMs);
     return committedMs == Long.MIN_VALUE ? prependTableResets(takeover) : takeover;
+  }
+
+  /**
+   * A plain line shows that the input follows its device, so the predecessor's table holds unless
+   * it has none, or changes may be missing between the two inputs.
+   */
+  private void addStandbyResets(long committedMs, Consumer<RouteUpdate> output) {
+    long fromMs = committedMs + 1;
+    if (marksAllTables()) {
+      output.accept(RouteUpdate.createMark(Kind.RESET_FEED, fromMs, ""));
+      return;
+    }
+    output.accept(RouteUpdate.createMark(Kind.RESET_UNNAMED, fromMs, ""));
+    output.accept(RouteUpdate.createMark(Kind.AWAIT_FEED, fromMs, ""));
+    if (beginsAfter(committedMs)) {
+      tableTimesMs
+          .keySet()
+          .forEach(name -> RouteUpdate.createAwaitMarks(fromMs, name).forEach(output));
+    }
+  }
+
+  private boolean beginsAfter(long committedMs) {
+    return startMs > committedMs + 1;
   }
 
   /**
@@ -256,8 +315,11 @@ public final class CompactedFeed {
   private void addSweeps(Map<String, Long> timesMs, Consumer<RouteUpdate> output) {
     timesMs.forEach(
         (name, timeMs) -> {
-          if (!hasSnapshots && !hasLostPredecessor && !isContinuation) {
+          boolean mayBeTable = !hasSnapshots && !isContinuation;
+          if (mayBeTable && !hasPredecessor) {
             output.accept(RouteUpdate.createMark(Kind.SWEEP, timeMs, name));
+          } else if (mayBeTable && initialDevices.contains(name)) {
+            output.accept(RouteUpdate.createMark(Kind.INITIAL_ROUTES, timeMs, name));
           } else if (!(hasSnapshots && isContinuation) && !beginsWithMark(name)) {
             output.accept(RouteUpdate.createMark(Kind.FIRST_ROUTES, timeMs, name));
           }

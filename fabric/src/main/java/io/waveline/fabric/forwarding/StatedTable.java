@@ -32,6 +32,9 @@ final class StatedTable {
   /** The stated time of a valid entry that any update replaces. */
   static final long OLDEST_TIME_MS = Long.MIN_VALUE + 1;
 
+  /** The time of the unknown span of a {@link Kind#AWAIT_TABLE}. Any other mark is later. */
+  private static final long AWAITED_TIME_MS = Long.MIN_VALUE + 2;
+
   /**
    * A route or a withdrawal.
    *
@@ -97,9 +100,17 @@ final class StatedTable {
       case PARTIAL_SNAPSHOT -> markUnknown(statedTimeMs - 1);
       case ORDER_VERIFIED -> isOrderVerified |= statedTimeMs == snapshotTimeMs;
       case RESET -> resetEntries();
-      case FIRST_ROUTES -> {}
-      case SWEEP -> removeEntries(entry -> entry.statedTimeMs() == STALE_TIME_MS, timeMs, changes);
-      case UNKNOWN_REGION, RESET_REGION, RESET_FEED ->
+      case AWAIT_TABLE -> {
+        if (isReset || !(hasEntries() || hasSnapshot())) {
+          markUnknown(AWAITED_TIME_MS);
+        }
+      }
+      case FIRST_ROUTES, INITIAL_ROUTES -> {}
+      case SWEEP -> {
+        unknownTimeMs = unknownTimeMs == AWAITED_TIME_MS ? NO_TIME : unknownTimeMs;
+        removeEntries(entry -> entry.statedTimeMs() == STALE_TIME_MS, timeMs, changes);
+      }
+      case UNKNOWN_REGION, RESET_REGION, RESET_FEED, AWAIT_FEED, RESET_UNNAMED ->
           throw new IllegalArgumentException("a region has no table");
     }
     if (isUnknown() != wasUnknown || isOrderVerified != wasOrderVerified) {

@@ -6,12 +6,16 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.Compression;
 import io.waveline.fabric.routes.RouteUpdate.Kind;
 import java.util.AbstractList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Route updates in any order, and the assertion that none is missing up to the watermark. The
@@ -213,6 +217,7 @@ public final class RouteBatch {
     if (listMarks().stream().noneMatch(mark -> mark.kind().isRegional())) {
       return this;
     }
+    Set<String> namedDevices = new HashSet<>(getDeviceNames());
     RouteColumns expanded = new RouteColumns();
     for (RouteUpdate update : getUpdates()) {
       if (!update.kind().isRegional()) {
@@ -220,16 +225,49 @@ public final class RouteBatch {
         continue;
       }
       for (String name : listSwitches.apply(update)) {
-        if (update.kind() == Kind.UNKNOWN_REGION) {
-          expanded.add(
-              RouteUpdate.createMark(Kind.UNKNOWN, update.statedTimeMs(), name)
-                  .withTimeMs(update.timeMs()));
-        } else {
-          RouteUpdate.createResetMarks(update.timeMs(), name).forEach(expanded::add);
+        switch (update.kind()) {
+          case UNKNOWN_REGION ->
+              expanded.add(
+                  RouteUpdate.createMark(Kind.UNKNOWN, update.statedTimeMs(), name)
+                      .withTimeMs(update.timeMs()));
+          case AWAIT_FEED ->
+              expanded.add(RouteUpdate.createMark(Kind.AWAIT_TABLE, update.timeMs(), name));
+          case RESET_UNNAMED -> {
+            if (!namedDevices.contains(name)) {
+              RouteUpdate.createAwaitMarks(update.timeMs(), name).forEach(expanded::add);
+            }
+          }
+          default -> RouteUpdate.createResetMarks(update.timeMs(), name).forEach(expanded::add);
         }
       }
     }
     return new RouteBatch(expanded, watermarkMs);
+  }
+
+  /**
+   * Replaces the {@link Kind#INITIAL_ROUTES} marks with {@link Kind#SWEEP} if each of several
+   * {@code writerSwitches} has one, and otherwise with {@link Kind#FIRST_ROUTES}.
+   */
+  public RouteBatch resolveInitialRoutes(Collection<String> writerSwitches) {
+    Set<String> names =
+        listMarks().stream()
+            .filter(mark -> mark.kind() == Kind.INITIAL_ROUTES)
+            .map(RouteUpdate::deviceName)
+            .collect(Collectors.toSet());
+    if (names.isEmpty()) {
+      return this;
+    }
+    // Any change names all switches of a writer that has only one.
+    Kind kind =
+        names.size() > 1 && names.containsAll(writerSwitches) ? Kind.SWEEP : Kind.FIRST_ROUTES;
+    RouteColumns resolved = new RouteColumns();
+    for (RouteUpdate update : getUpdates()) {
+      resolved.add(
+          update.kind() == Kind.INITIAL_ROUTES
+              ? RouteUpdate.createMark(kind, update.timeMs(), update.deviceName())
+              : update);
+    }
+    return new RouteBatch(resolved, watermarkMs);
   }
 
   /** Replaces every time after {@code limitMs} with {@code timeMs}. */

@@ -33,15 +33,24 @@ public final class RouteFeedWriter implements Closeable, Flushable {
             generator.writeNumber(Integer.toUnsignedLong(ifindex));
           }
           generator.writeEndArray();
-          if (update.statedTimeMs() < update.timeMs()) {
-            generator.writeNumberProperty("stated_time_ms", update.statedTimeMs());
-          }
+          writeStatedTime(update.timeMs(), update.statedTimeMs());
         });
   }
 
   /** Writes the lines that replace the table of {@code deviceName} with {@code routes}. */
   public void writeSnapshot(
       long timeMs, String deviceName, List<RouteUpdate> routes, boolean isOrderVerified)
+      throws IOException {
+    writeSnapshot(timeMs, timeMs, deviceName, routes, isOrderVerified);
+  }
+
+  /** Like the other overload, for a table that has been in force since {@code statedTimeMs}. */
+  public void writeSnapshot(
+      long timeMs,
+      long statedTimeMs,
+      String deviceName,
+      List<RouteUpdate> routes,
+      boolean isOrderVerified)
       throws IOException {
     writeLine(
         timeMs,
@@ -54,7 +63,12 @@ public final class RouteFeedWriter implements Closeable, Flushable {
     for (RouteUpdate route : routes) {
       writeUpdate(route.withTimes(timeMs, timeMs));
     }
-    writeLine(timeMs, () -> writeSnapshotFields(deviceName, "end"));
+    writeLine(
+        timeMs,
+        () -> {
+          writeSnapshotFields(deviceName, "end");
+          writeStatedTime(timeMs, statedTimeMs);
+        });
   }
 
   /** Writes that the routes of {@code deviceName} are unknown until its next snapshot. */
@@ -87,6 +101,12 @@ public final class RouteFeedWriter implements Closeable, Flushable {
   @Override
   public void close() throws IOException {
     runOutputAction(generator::close);
+  }
+
+  private void writeStatedTime(long timeMs, long statedTimeMs) {
+    if (statedTimeMs < timeMs) {
+      generator.writeNumberProperty("stated_time_ms", statedTimeMs);
+    }
   }
 
   private void writeSnapshotFields(String deviceName, String bound) {

@@ -35,7 +35,10 @@ public record RouteUpdate(
      * void. The device is unknown until its next route, and each entry until it is stated again.
      */
     RESET,
-    /** Withdraws the entries that have not been stated again since a {@link #RESET}. */
+    /**
+     * Withdraws the entries that have not been stated again since a {@link #RESET}, and ends the
+     * span of an {@link #AWAIT_TABLE}.
+     */
     SWEEP,
     /** Follows a {@link #SNAPSHOT} whose source has the next hops in the order of the switch. */
     ORDER_VERIFIED,
@@ -52,16 +55,38 @@ public record RouteUpdate(
      * Replaces a {@link #SWEEP} if the device's first plain lines may be changes. It withdraws
      * nothing.
      */
-    FIRST_ROUTES;
+    FIRST_ROUTES,
+    /**
+     * A {@link #FIRST_ROUTES} of the first batch of an input. Admission replaces these marks with
+     * {@link #SWEEP} if every switch of the writer has one, since only full tables name them all.
+     */
+    INITIAL_ROUTES,
+    /**
+     * If the device has had no route at all or since a {@link #RESET}, it stays unknown until its
+     * next snapshot or sweep. Changes do not show which prefixes it has gained meanwhile.
+     */
+    AWAIT_TABLE,
+    /** Stands for an {@link #AWAIT_TABLE} of each switch of the writer. The name is empty. */
+    AWAIT_FEED,
+    /**
+     * Stands for a {@link #RESET} and an {@link #AWAIT_TABLE} of each switch of the writer that the
+     * batch does not name. The name is empty.
+     */
+    RESET_UNNAMED;
 
     /** Returns whether this mark follows the first plain lines of a device in a writer's input. */
     public boolean endsFirstRoutes() {
-      return this == SWEEP || this == FIRST_ROUTES;
+      return this == SWEEP || this == FIRST_ROUTES || this == INITIAL_ROUTES;
     }
 
     /** Such marks are replaced with those of switches before a batch is logged or applied. */
     public boolean isRegional() {
-      return this == UNKNOWN_REGION || this == RESET_REGION || this == RESET_FEED;
+      return this == UNKNOWN_REGION || this == RESET_REGION || isFeedWide();
+    }
+
+    /** Returns whether this mark applies to all regions of its writer. */
+    public boolean isFeedWide() {
+      return this == RESET_FEED || this == AWAIT_FEED || this == RESET_UNNAMED;
     }
   }
 
@@ -94,9 +119,18 @@ public record RouteUpdate(
         createMark(Kind.UNKNOWN, Math.min(0, timeMs), deviceName).withTimeMs(timeMs));
   }
 
-  /** Returns whether this is one of {@link #createResetMarks}. */
+  /** Returns a {@link Kind#RESET} that a snapshot or a sweep ends. */
+  public static List<RouteUpdate> createAwaitMarks(long timeMs, String deviceName) {
+    return List.of(
+        createMark(Kind.RESET, timeMs, deviceName),
+        createMark(Kind.AWAIT_TABLE, timeMs, deviceName));
+  }
+
+  /** Returns whether this is one of {@link #createResetMarks} or {@link #createAwaitMarks}. */
   public boolean isResetMark() {
-    return kind == Kind.RESET || (kind == Kind.UNKNOWN && statedTimeMs <= 0);
+    return kind == Kind.RESET
+        || kind == Kind.AWAIT_TABLE
+        || (kind == Kind.UNKNOWN && statedTimeMs <= 0);
   }
 
   public RouteUpdate withTimes(long newTimeMs, long newStatedTimeMs) {

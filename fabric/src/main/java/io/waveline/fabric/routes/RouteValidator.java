@@ -39,8 +39,7 @@ public final class RouteValidator {
 
   public Optional<Mismatch> findMismatch(RouteUpdate update) {
     String name = update.deviceName();
-    if (update.kind() == RouteUpdate.Kind.RESET_REGION
-        || update.kind() == RouteUpdate.Kind.RESET_FEED) {
+    if (update.kind() == RouteUpdate.Kind.RESET_REGION || update.kind().isFeedWide()) {
       return Optional.empty();
     }
     if (update.kind() == RouteUpdate.Kind.UNKNOWN_REGION) {
@@ -105,6 +104,10 @@ public final class RouteValidator {
   public boolean isWritable(String deviceName, List<String> routeFeeds) {
     int device = topology.hasNamedRouteFeeds() ? topology.findDevice(deviceName) : Topology.NONE;
     return device == Topology.NONE || routeFeeds.contains(topology.getDevice(device).routeFeed());
+  }
+
+  public boolean hasDevice(String deviceName) {
+    return topology.findDevice(deviceName) != Topology.NONE;
   }
 
   /**

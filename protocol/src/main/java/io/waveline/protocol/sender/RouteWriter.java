@@ -43,7 +43,7 @@ final class RouteWriter {
   private long silenceMs;
   private boolean hasLoggedStandby;
 
-  /** Whether the cluster had a writer at the first status; null before that status. */
+  /** Whether the cluster had routes at the first status; null before that status. */
   private @Nullable Boolean hasPredecessor;
 
   RouteWriter(String writerId, RouteFeedOptions options) {
@@ -88,18 +88,21 @@ final class RouteWriter {
     long knownCommittedMs = committedMs;
     long watermarkMs = inputWatermarkMs;
     boolean isLiveStandby = isLive && hasLoggedStandby && !hasInputEnded;
-    boolean hasLostPredecessor =
-        Boolean.TRUE.equals(hasPredecessor) && status != null && status.sequence() == 0;
+    boolean followsPredecessor = Boolean.TRUE.equals(hasPredecessor);
+    boolean isWriterAbsent = status != null && status.sequence() == 0;
     return new Request(
         stamp,
         () -> {
           if (isLiveStandby && stamp.isTakeover()) {
             feed.recordStandby();
           }
-          if (hasLostPredecessor) {
-            feed.recordLostPredecessor();
+          if (followsPredecessor) {
+            feed.recordPredecessor();
           }
           List<RouteBatch> recorded = batches.stream().map(feed::addBatch).toList();
+          if (isWriterAbsent && knownCommittedMs != Long.MIN_VALUE) {
+            feed.recordAbsentWriter(knownCommittedMs);
+          }
           feed.compactBatches(knownCommittedMs);
           if (stamp.isStatusRequest()) {
             return RouteBatch.of(List.of(), watermarkMs);
@@ -123,7 +126,7 @@ final class RouteWriter {
   /** Records that the latest request was not committed. {@code nowMs} is monotonic. */
   void recordStatus(WriterStatus newStatus, long nowMs) {
     if (hasPredecessor == null) {
-      hasPredecessor = newStatus.sequence() != 0;
+      hasPredecessor = newStatus.sequence() != 0 || newStatus.watermarkMs() != Long.MIN_VALUE;
     }
     if (status == null
         || newStatus.epoch() != status.epoch()

@@ -2,7 +2,6 @@ package io.waveline.protocol.sender;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
@@ -25,7 +24,8 @@ final class RouteWriterTest {
   @ValueSource(booleans = {true, false})
   void runningWriterSweepsOnlyIfItHadNoPredecessor(boolean hasPredecessor) {
     createBatch(List.of(PLAIN_LINE));
-    writer.recordStatus(new WriterStatus(1, hasPredecessor ? 9 : 0, 1_000), 0);
+    writer.recordStatus(
+        hasPredecessor ? new WriterStatus(1, 9, 1_000) : new WriterStatus(0, 0, Long.MIN_VALUE), 0);
     assertThat(createBatch(List.of()).countRoutes()).isEqualTo(1);
     writer.recordAcknowledgement();
 
@@ -41,11 +41,21 @@ final class RouteWriterTest {
 
   /** The input equals that of a feed whose plain table has one route. */
   @Test
-  @ExpectedFailure(bug = "resumed-after-restore", message = "takeover has a sweep")
   void inputThatResumesAtAChangeSweepsNothing() {
     createBatch(List.of(PLAIN_LINE));
 
     assertThat(hasSweepAfterRestore()).as("takeover has a sweep").isFalse();
+  }
+
+  /** The restored routes that the first run left unknown must not be swept by the second. */
+  @Test
+  void inputThatFollowsAnotherWriterSweepsNothing() {
+    createBatch(List.of(PLAIN_LINE));
+    writer.recordStatus(new WriterStatus(4, 9, 1_000), 0);
+
+    assertThat(createBatch(List.of()).listMarks())
+        .extracting(RouteUpdate::kind)
+        .containsExactly(RouteUpdate.Kind.INITIAL_ROUTES);
   }
 
   private boolean hasSweepAfterRestore() {
