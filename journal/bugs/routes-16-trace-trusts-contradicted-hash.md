@@ -9,9 +9,19 @@
 
 **Fix.** It reads them from the checkpoints of the latest window and of the traced one, and treats them as opaque.
 
-**Remains.** An archived window has no checkpoint, so only the present distrust applies to it. `ReroutedFlows`, `RouteProbes` and `Detours` still
-trace with the stated hashes.
+**Remains.** An archived window has no checkpoint, so only the present distrust applies to it.
 
 **Test.** `ContradictedHashTraceTest`.
 
 **Cost.** A trace decodes the detector's state, and for an earlier time a second checkpoint. That was not measured on a large fabric.
+
+## distrusted-hashes
+
+**Symptom.** In a unit test, a rack's next hops were reversed, and its records had contradicted them. After a drain, the flows that had left
+the faulty uplink were still slow, and their new uplink got a false alarm.
+
+**Cause.** `ReroutedFlows` traced their earlier paths with the stated hash. So did `RouteProbes`, `Detours` and `PossiblePaths`.
+
+**Fix.** All four treat the distrusted switches as opaque, like the count of the same window.
+
+**Test.** `ReroutedFlowsTest`, whose control has the right order.

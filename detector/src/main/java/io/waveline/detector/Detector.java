@@ -306,6 +306,7 @@ public final class Detector {
                   countQuery.hostOffsets(),
                   countQuery.maskedLinks(),
                   countQuery.watchedLinks(),
+                  countQuery.distrustedSwitches(),
                   filtered.coverage,
                   new UnknownRoutes(context, statistics),
                   exporters.capacities,
@@ -402,6 +403,7 @@ public final class Detector {
     Positions positions =
         new Positions(
             context.routing(),
+            countQuery.distrustedSwitches(),
             state.watchlist().ports,
             state.attachments(),
             window.statistics,

@@ -91,6 +91,7 @@ final class DiagnosticsBuilder {
     Positions positions =
         new Positions(
             context.routing(),
+            state.exports().findDistrustedSwitches(),
             state.watchlist().ports,
             state.attachments(),
             statistics,

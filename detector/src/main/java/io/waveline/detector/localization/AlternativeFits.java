@@ -87,7 +87,7 @@ final class AlternativeFits {
     weightSums = new double[observation.getTopology().getLinkCount()];
     lastMembers = new int[weightSums.length];
     this.evidenceByLink = evidenceByLink;
-    paths = new PossiblePaths(observation.context().routing());
+    paths = new PossiblePaths(observation.context().routing(), observation.distrustedSwitches());
   }
 
   /** Sets the comparisons of {@code evidences}, which are ordered strongest first. */

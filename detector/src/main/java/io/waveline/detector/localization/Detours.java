@@ -33,12 +33,14 @@ final class Detours {
 
   private final RoutingView routing;
   private final Topology topology;
+  private final BitSet distrustedSwitches;
   private final IntPredicate isUnconfirmedUplink;
 
   /** The data or the ACKs of a slow flow. */
   private record PathSegment(FlowKey key, Member member) {}
 
-  Detours(RoutingView routing, IntPredicate isUnconfirmedUplink) {
+  Detours(RoutingView routing, BitSet distrustedSwitches, IntPredicate isUnconfirmedUplink) {
+    this.distrustedSwitches = distrustedSwitches;
     this.routing = routing;
     this.isUnconfirmedUplink = isUnconfirmedUplink;
     topology = routing.getTopology();
@@ -67,7 +69,7 @@ final class Detours {
   }
 
   private Map<Integer, List<PathSegment>> groupBySwitch(List<Member> members) {
-    Tracer tracer = new Tracer(routing);
+    Tracer tracer = new Tracer(routing, distrustedSwitches);
     Map<Integer, List<PathSegment>> passagesBySwitch = new TreeMap<>();
     for (Member member : members) {
       FlowKey data = PossiblePaths.createKey(member.flow.record, topology);
@@ -92,7 +94,7 @@ final class Detours {
       List<PathSegment> passages,
       List<Member> members,
       int[] faultyLinks) {
-    BitSet distrusted = new BitSet();
+    BitSet distrusted = (BitSet) distrustedSwitches.clone();
     distrusted.set(device);
     Tracer tracer = new Tracer(routing, distrusted);
     List<IntSet> reached =

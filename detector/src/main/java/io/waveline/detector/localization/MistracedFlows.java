@@ -39,7 +39,8 @@ record MistracedFlows(
             .sorted()
             .toArray();
     return IntStream.concat(
-        new Detours(routing, this::isUnconfirmedUplink).findReachedLinks(evidence, faultyLinks),
+        new Detours(routing, paths.distrustedSwitches, this::isUnconfirmedUplink)
+            .findReachedLinks(evidence, faultyLinks),
         findSimilarFaults(evidence, evidenceByLink));
   }
 

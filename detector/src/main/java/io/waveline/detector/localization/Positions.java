@@ -46,6 +46,7 @@ public final class Positions {
 
   public Positions(
       RoutingView routing,
+      BitSet distrustedSwitches,
       PortProfile ports,
       HostAttachments hosts,
       CounterMap statistics,
@@ -54,7 +55,7 @@ public final class Positions {
     this.statistics = statistics;
     this.routing = routing;
     topology = routing.getTopology();
-    paths = new PossiblePaths(routing);
+    paths = new PossiblePaths(routing, distrustedSwitches);
     contradictedSwitches = ports.findContradictedSwitches();
     staleIfindexes = ports.staleIfindexes;
     this.refutedSwitches = refutedSwitches;

@@ -26,11 +26,13 @@ final class PossiblePaths {
   private static final int TCP_PROTOCOL = 6;
 
   private final RoutingView routing;
+  final BitSet distrustedSwitches;
   private @Nullable Tracer tracer;
   private @Nullable Tracer hashingTracer;
 
-  PossiblePaths(RoutingView routing) {
+  PossiblePaths(RoutingView routing, BitSet distrustedSwitches) {
     this.routing = routing;
+    this.distrustedSwitches = distrustedSwitches;
   }
 
   /** Returns the directed links from the source of {@code directedLink} to its target's tier. */
@@ -100,10 +102,10 @@ final class PossiblePaths {
         .sorted();
   }
 
-  /** Returns the directed links that the stated hashes select before {@code device}. */
+  /** Returns the directed links that the trusted hashes select before {@code device}. */
   IntStream listHopsBefore(Member member, int device) {
     if (hashingTracer == null) {
-      hashingTracer = new Tracer(routing);
+      hashingTracer = new Tracer(routing, distrustedSwitches);
     }
     Topology topology = routing.getTopology();
     FlowKey key = createKey(member.flow.record, topology);

@@ -48,7 +48,7 @@ final class ReroutedFlows {
     this.observation = observation;
     this.faultyLinks = faultyLinks;
     routing = observation.context().routing();
-    tracer = new Tracer(routing);
+    tracer = observation.createTracer();
   }
 
   /**

@@ -8,6 +8,7 @@ import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.PeerModel;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.tracing.Tracer;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import java.util.BitSet;
@@ -29,6 +30,7 @@ public record Observation(
     byte[] hostOffsets,
     BitSet maskedLinks,
     BitSet watchedLinks,
+    BitSet distrustedSwitches,
     LocalCoverage coverage,
     UnknownRoutes unknownRoutes,
     Capacities capacities,
@@ -39,6 +41,11 @@ public record Observation(
 
   public Topology getTopology() {
     return context.topology();
+  }
+
+  /** Returns a tracer that uses no hash that its switch's records have contradicted. */
+  public Tracer createTracer() {
+    return new Tracer(context.routing(), distrustedSwitches);
   }
 
   /** Returns the time from the start of a long flow on {@code link} to its first slice. */

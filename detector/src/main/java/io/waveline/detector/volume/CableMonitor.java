@@ -119,7 +119,7 @@ public final class CableMonitor implements FaultSource {
     discardEndedMaintenance(observation);
     removeHealthyLinks();
     double minEvidence = Hypotheses.computeThreshold(topology) - CableScreen.SELECTION_EVIDENCE;
-    markMovedLinks(minEvidence, isUnusedLink, observation.context());
+    markMovedLinks(minEvidence, isUnusedLink, observation);
     deficits.forEach(
         (link, deficit) -> {
           if (!mayBeFault(link, deficit, isUnusedLink, topology)
@@ -189,7 +189,8 @@ public final class CableMonitor implements FaultSource {
   }
 
   private void markMovedLinks(
-      double minEvidence, IntPredicate isUnusedLink, WindowContext context) {
+      double minEvidence, IntPredicate isUnusedLink, Observation observation) {
+    WindowContext context = observation.context();
     int probedCount = 0;
     for (int link : List.copyOf(deficits.keySet())) {
       FlowDeficit deficit = Objects.requireNonNull(deficits.get(link));
@@ -203,7 +204,7 @@ public final class CableMonitor implements FaultSource {
       history.isMoved = isUnusedLink.test(link) || history.hasMovedFlows(deficit);
       if (!history.isMoved && !history.isRouteChecked && probedCount++ < MAX_PROBED_LINK_COUNT) {
         history.isRouteChecked = true;
-        history.isMoved = isRerouted(link, deficit, context);
+        history.isMoved = isRerouted(link, deficit, observation);
       }
       if (history.isMoved) {
         history
@@ -214,7 +215,8 @@ public final class CableMonitor implements FaultSource {
   }
 
   /** Returns whether the routes avoided the link at the deficit's onset or avoid it now. */
-  private boolean isRerouted(int link, FlowDeficit deficit, WindowContext context) {
+  private boolean isRerouted(int link, FlowDeficit deficit, Observation observation) {
+    WindowContext context = observation.context();
     Topology topology = context.topology();
     int direction = deficit.direction();
     if (isBundleMember(link, topology) || (topology.isHostLink(link) && direction == 0)) {
@@ -226,7 +228,7 @@ public final class CableMonitor implements FaultSource {
             * usualCounts[direction]
             / (usualCounts[direction] + usualCounts[2 + direction]);
     int[] controls = ControlLinks.of(topology).listDirectedControls(2 * link + direction);
-    RouteProbes probes = new RouteProbes(context.routing(), 2 * link + direction);
+    RouteProbes probes = new RouteProbes(observation, 2 * link + direction);
     long onsetMs = Math.max(context.routing().getFromMs(), computeOnsetMs(deficit, context));
     return LongStream.of(onsetMs, context.getEndMs())
         .anyMatch(timeMs -> probes.computeShare(controls, timeMs) < minShare);

@@ -1,9 +1,9 @@
 package io.waveline.detector.volume;
 
 import io.waveline.common.IpAddress;
+import io.waveline.detector.observation.Observation;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.FlowKey;
-import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.tracing.LinkBundle;
 import io.waveline.fabric.tracing.TraceStatus;
 import io.waveline.fabric.tracing.TracedPath;
@@ -38,10 +38,10 @@ final class RouteProbes {
   private final Map<Integer, int[]> lowerDevicesBySwitch = new HashMap<>();
   private final List<FlowKey> probes;
 
-  RouteProbes(RoutingView routing, int directedLink) {
+  RouteProbes(Observation observation, int directedLink) {
     this.directedLink = directedLink;
-    topology = routing.getTopology();
-    tracer = new Tracer(routing);
+    topology = observation.getTopology();
+    tracer = observation.createTracer();
     int source = topology.getSourceDevice(directedLink);
     int target = topology.getTargetDevice(directedLink);
     probes =

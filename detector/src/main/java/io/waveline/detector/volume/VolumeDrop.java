@@ -104,7 +104,7 @@ record VolumeDrop(
       return this;
     }
     RoutingView routing = observation.context().routing();
-    RouteProbes probes = new RouteProbes(routing, directedLink);
+    RouteProbes probes = new RouteProbes(observation, directedLink);
     long exportMs = observation.getSliceLatencyMs(directedLink >> 1);
     return withProbeCount(
         onsetMs - exportMs < routing.getFromMs()
@@ -140,7 +140,7 @@ record VolumeDrop(
       return false;
     }
     RoutingView routing = observation.context().routing();
-    RouteProbes probes = new RouteProbes(routing, directedLink);
+    RouteProbes probes = new RouteProbes(observation, directedLink);
     long fromMs = Math.max(routing.getFromMs(), sinceMs);
     long spanMs = observation.context().getEndMs() - fromMs;
     int stepCount = Math.clamp(spanMs / Windows.LENGTH_MS, 1, MAX_PROBE_STEP_COUNT);
