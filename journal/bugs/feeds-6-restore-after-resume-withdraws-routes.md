@@ -22,13 +22,15 @@ shorter prefix.
 
 **Fix.** Only a writer that began on a cluster without routes sweeps by itself. For any other, admission takes the first batch for tables
 only if it names every switch of the writer, and there are several. If the input begins after the backup's watermark, the restored switches
-stay unknown until a snapshot or such a batch, because changes do not show which prefixes were added in between.
+stay unknown until a snapshot or such a batch, because changes do not show which prefixes were added in between. So does a switch that
+was unknown in the backup.
 
-**Equal inputs.** A resumed input whose first batch changes every switch equals one that begins with plain tables, and is taken for one.
+**Equal inputs.** A resumed input whose first batch changes every switch equals one that begins with plain tables, and is taken for one. If
+the input begins before the backup's watermark, a change of a switch that the backup lacks equals the plain table of a new switch.
 
 **Test.** `RouteWriterTest`, `TakeoverTest.plainLinesAfterARestoreAreTablesOnlyIfTheyBeginWithEverySwitch` and
 `RouteTakeoverPropertyTest.knownRoutesAreTrueAfterResumedStandbysAndRestores`. The case of `RouteWriterTest` without a predecessor began on
 a cluster with a watermark and an epoch, which is a restored one. It now begins on an empty cluster.
 
 **Cost.** After a restore, plain tables that lack a switch or span several batches need `--full-tables`. There are three new marks between a
-feed and the analyzers, which are therefore upgraded first. The log has one new mark, from analysis version 13 on.
+feed and the analyzers, which are therefore upgraded first. The log has one new mark and one new entry, from analysis version 13 on.

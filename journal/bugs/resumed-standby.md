@@ -15,7 +15,7 @@ its `unknown` line for a quiet switch. The first needs that switch known, and th
 wrong for the second. Unknown is never wrong, so that fix is undone. A sender that takes over without having seen an active writer is still
 taken for a restart of the same feed.
 
-**Test.** `TakeoverTest` and `RouteTakeoverPropertyTest.knownRoutesAreTrueAfterResumedStandbysAndRestores`, which passes 180 seeds.
+**Test.** `TakeoverTest` and `RouteTakeoverPropertyTest.knownRoutesAreTrueAfterResumedStandbysAndRestores`, which passes 150 seeds.
 `TakeoverTest.standbyResetsUnstatedSwitchesWhereverItsInputBegins` had asserted the choice of feeds-4.
 
 **Cost.** After the takeover of a resumed standby, quiet switches are unknown until their next snapshot.

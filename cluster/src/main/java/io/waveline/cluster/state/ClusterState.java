@@ -678,7 +678,7 @@ public final class ClusterState {
     }
     restoreSnapshot(restore.snapshot());
     if (restore.expectsFullTables()) {
-      routes.markRestored();
+      routes.markRestored(getLogVersion());
     }
     setRestoreMs(Math.max(restoreMs, restore.timeMs()));
     drains.markRestored(restoreMs);

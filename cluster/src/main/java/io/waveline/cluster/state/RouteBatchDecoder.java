@@ -42,7 +42,6 @@ final class RouteBatchDecoder {
   private static final long MARK_BYTES = 192;
 
   private static final int MIN_VERSION_WITH_TABLE_STATEMENTS = 12;
-  private static final int MIN_VERSION_WITH_AWAITED_TABLES = 13;
 
   /**
    * A valid batch without marks of regions.
@@ -107,7 +106,7 @@ final class RouteBatchDecoder {
     this.onRejected = onRejected;
     toleratesMismatch = submission.toleratesInventoryMismatch(state);
     requiresVersion3 = state.getLogVersion() < MIN_VERSION_WITH_TABLE_STATEMENTS;
-    supportsAwaitedTables = state.getLogVersion() >= MIN_VERSION_WITH_AWAITED_TABLES;
+    supportsAwaitedTables = state.getLogVersion() >= RouteLog.MIN_VERSION_WITH_AWAITED_TABLES;
     retainedFromMs =
         state.hasTopology() ? state.getRetainedTopologies().firstKey() : Long.MAX_VALUE;
     if (state.hasTopology()) {

@@ -51,6 +51,8 @@ public final class RouteLog {
    */
   private static final long MAX_RETURN_LAG_MS = 30_000;
 
+  static final int MIN_VERSION_WITH_AWAITED_TABLES = 13;
+
   /** The largest {@code routing_lookback_ms} that a later setting can ask for. */
   private static final long MAX_LOOKBACK_MS = 3_600_000;
 
@@ -123,6 +125,8 @@ public final class RouteLog {
         case RoutePayload.MoveUpdates move ->
             history.moveFutureUpdates(move.limitMs(), move.timeMs());
         case RoutePayload.Restore _ -> history.markRestored();
+        case RoutePayload.RestoreKeepingUnknown _ ->
+            history.markRestored(/* keepsUnknownTables= */ true);
         case RoutePayload.Expiry expiry ->
             history.setFeedExpired(expiry.regions(), expiry.fromMs(), expiry.isExpired());
         case RoutePayload.AssignFeeds assign ->
@@ -369,9 +373,14 @@ public final class RouteLog {
     }
   }
 
-  void markRestored() {
+  void markRestored(int logVersion) {
     writers.fenceAll();
-    entries.add(new Entry(watermarkMs, new RoutePayload.Restore()));
+    entries.add(
+        new Entry(
+            watermarkMs,
+            logVersion >= MIN_VERSION_WITH_AWAITED_TABLES
+                ? new RoutePayload.RestoreKeepingUnknown()
+                : new RoutePayload.Restore()));
   }
 
   boolean compact(Command.CompactRoutes command, Timeline<AnalysisSettings> settings) {

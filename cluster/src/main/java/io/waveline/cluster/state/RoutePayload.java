@@ -29,6 +29,9 @@ public sealed interface RoutePayload {
    */
   record Restore() implements RoutePayload {}
 
+  /** Like {@link Restore}, but a switch that is unknown in the backup needs its whole table. */
+  record RestoreKeepingUnknown() implements RoutePayload {}
+
   /** No batch: the feed of {@code regions} expires at {@code fromMs}, or is awaited again. */
   record Expiry(RegionSet regions, long fromMs, boolean isExpired) implements RoutePayload {}
 
@@ -66,6 +69,7 @@ public sealed interface RoutePayload {
         writer.writeLong(assign.fromMs()).writeBoolean(assign.hasRegionalFeeds());
       }
       case Restore _ -> writer.writeByte(4);
+      case RestoreKeepingUnknown _ -> writer.writeByte(8);
       case Rewind rewind -> writer.writeByte(3).writeLong(rewind.timeMs());
     }
   }
@@ -86,6 +90,7 @@ public sealed interface RoutePayload {
               ContentHash.readFrom(reader),
               reader.readLong(),
               reader.readBoolean());
+      case 8 -> new RestoreKeepingUnknown();
       default -> throw new InvalidInputException("unknown route payload kind " + kind);
     };
   }

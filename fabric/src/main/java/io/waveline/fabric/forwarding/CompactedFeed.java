@@ -68,6 +68,9 @@ public final class CompactedFeed {
   /** Whether the input begins after the watermark of a cluster that may have been restored. */
   private boolean followsRestoreGap;
 
+  /** The watermark of the latest {@link #recordAbsentWriter}. */
+  private long absentWriterMs = Long.MIN_VALUE;
+
   /** The devices with routes in the first batch. */
   private Set<String> initialDevices = Set.of();
 
@@ -151,6 +154,7 @@ public final class CompactedFeed {
    * restore. An input that begins later may lack changes of the restored tables.
    */
   public void recordAbsentWriter(long committedMs) {
+    absentWriterMs = committedMs;
     followsRestoreGap |= hasPredecessor && beginsAfter(committedMs);
   }
 
@@ -232,7 +236,10 @@ public final class CompactedFeed {
       return;
     }
     output.accept(RouteUpdate.createMark(Kind.RESET_UNNAMED, fromMs, ""));
-    output.accept(RouteUpdate.createMark(Kind.AWAIT_FEED, fromMs, ""));
+    // A restore has reset every switch, and plain tables need not name them all.
+    if (committedMs != absentWriterMs || isContinuation) {
+      output.accept(RouteUpdate.createMark(Kind.AWAIT_FEED, fromMs, ""));
+    }
     if (beginsAfter(committedMs)) {
       tableTimesMs
           .keySet()

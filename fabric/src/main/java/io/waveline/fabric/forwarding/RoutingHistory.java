@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,13 +199,27 @@ public final class RoutingHistory {
 
   /** Marks all routes as those of a backup; see {@link RouteUpdate.Kind#RESET}. */
   public void markRestored() {
+    markRestored(/* keepsUnknownTables= */ false);
+  }
+
+  /**
+   * With {@code keepsUnknownTables}, a device that is unknown in the backup needs its whole table,
+   * because the backup may lack some of its prefixes.
+   */
+  public void markRestored(boolean keepsUnknownTables) {
     long watermarkMs = getWatermarkMs();
     rewindWatermark(watermarkMs);
     releasedLog.recordRestore(stated.listDeviceNames().stream().map(this::getSlot).toList());
     RouteBatch resets =
         RouteBatch.of(
             stated.listDeviceNames().stream()
-                .map(name -> RouteUpdate.createMark(RouteUpdate.Kind.RESET, watermarkMs + 1, name))
+                .flatMap(
+                    name ->
+                        keepsUnknownTables && stated.getTable(name).isUnknown()
+                            ? RouteUpdate.createAwaitMarks(watermarkMs + 1, name).stream()
+                            : Stream.of(
+                                RouteUpdate.createMark(
+                                    RouteUpdate.Kind.RESET, watermarkMs + 1, name)))
                 .toList(),
             watermarkMs);
     maxHeapBytes += resets.getColumns().estimateHeapBytes();

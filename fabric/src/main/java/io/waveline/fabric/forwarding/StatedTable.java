@@ -284,7 +284,7 @@ final class StatedTable {
     isOrderVerified = reader.readBoolean();
   }
 
-  private boolean isUnknown() {
+  boolean isUnknown() {
     return isReset || unknownTimeMs != NO_TIME;
   }
 
