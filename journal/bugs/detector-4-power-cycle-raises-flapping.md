@@ -8,16 +8,17 @@ Found by an independent model testing the detector. Six hosts paused with their 
 
 ## Fix
 
-The sample must also lie in a gap between the link's successful flows that is at most twice as long as another gap (`Recurrence.isInRecurringGap`).
+The sample must lie in a gap between the link's successful flows that is at most twice as long as another gap (`Recurrence.isInRecurringGap`). That gives the `suspected_fault` advisory.
+The alarm needs a second sample with the port down, and successful flows between the two. A port therefore remembers one such sample beyond its latest three, in version 7 of the section `port_counters`.
 
 ## What failed
 
-Rejected on paper: requiring two samples with the port down. A link that is down for a third of the time often has only one in two minutes.
+The first fix had only the rule on the gap. A power cycle of 14 s among pauses of 9 s still raised alarms.
 
 ## Cost
 
-Five runs with six flapping host links each had the same alarms at the same times as before. A power cycle that is at most twice as long as the host's pauses still passes for flapping.
+A flapping link of a host that starts few flows waits for a second sample in an outage. It has the advisory meanwhile.
 
 ## Test
 
-`PlannedWorkTest.singlePowerCycleOfAPausingHostRaisesNoAlarm`.
+`PlannedWorkTest.singlePowerCycleOfAPausingHostRaisesNoAlarm` and `powerCycleAsShortAsThePausesOfAHostRaisesNoAlarm`.

@@ -15,6 +15,10 @@ these names, workers compare them with `links.csv`, and the localizer keeps the 
 
 **Wrong at first.** With only the counters of a host port, the widened fault was not published at all, because a set needed recent slow flows.
 
-**Not covered.** An alarm that was raised before the first report stays open. Names in flow records and names of over 32 bytes are not read.
+**Not covered.** Names in flow records and names of over 32 bytes are not read.
 
 **Tests.** `StaleIfindexesTest`, whose first two tests raised the alarm on the healthy link before the fix, and `InterfaceNamesTest`.
+
+**An earlier alarm stayed open (known-14).** The names were consulted only before an alarm. Now every open alarm is tested against them in each window, ends as `relocalized`, and gives way to the `link_set`.
+An alarm stores whether addresses or a port's counters located it, because addresses identify a host's only link whatever its ifindex is. `endsAnEarlierAlarmOnceTheNamesContradictTheInventory` and
+`endsAnEarlierAlarmFromTheCountersOfAStaleHostPort` failed before.

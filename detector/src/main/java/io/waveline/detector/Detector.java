@@ -22,6 +22,9 @@ import io.waveline.detector.localization.Positions;
 import io.waveline.detector.observation.Capacities;
 import io.waveline.detector.observation.LocalCoverage;
 import io.waveline.detector.observation.Observation;
+import io.waveline.detector.observation.OutsideFlows;
+import io.waveline.detector.observation.PathlessLoad;
+import io.waveline.detector.observation.SilentRacks;
 import io.waveline.detector.observation.UnknownRoutes;
 import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.detector.ports.WorkingPorts;
@@ -288,6 +291,7 @@ public final class Detector {
       DecodedCounts counts, List<BinaryReader> summaries, WindowCoverage coverage) {
     CounterMap statistics = counts.statistics;
     GroupHistograms histograms = counts.histograms;
+    outsideLoad.addWindow(statistics, context.topology(), isComplete);
 
     return parallelism.combineResults(
         () -> filterCounts(counts.links, new LocalCoverage(context.topology(), coverage)),
@@ -309,6 +313,8 @@ public final class Detector {
                   countQuery.distrustedSwitches(),
                   filtered.coverage,
                   new UnknownRoutes(context, statistics),
+                  describeOutsideFlows(statistics),
+                  SilentRacks.findSenders(context, coverage, filtered.counts, state.baselines()),
                   exporters.capacities,
                   exporters.sliceLatencies,
                   isWarmingUp(),
@@ -323,6 +329,16 @@ public final class Detector {
               new HeaderWindow(
                   HeaderSummary.merge(summaries), context, countQuery.distrustedSwitches()));
         });
+  }
+
+  private OutsideFlows describeOutsideFlows(CounterMap statistics) {
+    return new OutsideFlows(
+        context.routing(),
+        statistics,
+        new PathlessLoad(
+            context.routing(),
+            outsideLoad.estimateBytes(context.topology(), false, false),
+            outsideLoad.estimateBytes(context.topology(), true, false)));
   }
 
   private FilteredCounts filterCounts(LinkCounts counts, LocalCoverage coverage) {
@@ -432,7 +448,6 @@ public final class Detector {
     Findings findings = allFindings.truncateLists(Findings.MAX_LINE_COUNT);
     Details details = reports.createDetails(diagnostics).withFindings(allFindings, slowHostLinks);
 
-    outsideLoad.addWindow(window.statistics, context.topology(), isComplete);
     DrainLoads loads =
         new DrainLoads(observation, window.statistics, outsideLoad, recentLoads, isComplete);
     CableUse cables =

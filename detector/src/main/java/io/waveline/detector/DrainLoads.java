@@ -85,7 +85,9 @@ final class DrainLoads {
           continue;
         }
         double untracedBytes =
-            (double) statistics.get(Statistic.AMBIGUOUS_LOAD_BYTES.getKey(2 * device + direction));
+            0x1p10
+                * (double)
+                    statistics.get(Statistic.AMBIGUOUS_LOAD_KIB.getKey(2 * device + direction));
         recentLoads.raiseLatestGbps(
             device,
             direction,

@@ -57,11 +57,11 @@ final class OutsideLoad {
 
   void addWindow(CounterMap statistics, Topology topology, boolean isComplete) {
     statistics.forEachCounter(
-        Statistic.OUTSIDE_LOAD_BYTES,
-        (index, bytes) -> {
+        Statistic.OUTSIDE_LOAD_KIB,
+        (index, kibibytes) -> {
           int cell = index / METERING_POINT_COUNT;
           float[] row = getRow(latest, topology.getDeviceName(cell / KIND_COUNT));
-          row[cell % KIND_COUNT] = Math.max(row[cell % KIND_COUNT], (float) bytes);
+          row[cell % KIND_COUNT] = Math.max(row[cell % KIND_COUNT], 0x1p10f * (float) kibibytes);
         });
     means.keySet().removeIf(name -> topology.findDevice(name) == Topology.NONE);
     if (isComplete) {

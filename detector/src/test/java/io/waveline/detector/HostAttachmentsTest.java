@@ -5,7 +5,6 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static io.waveline.detector.TestFabric.HOSTS_PER_RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.window.verdict.InputProblem;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,7 +52,6 @@ class HostAttachmentsTest {
 
   /** The unlisted link ends at rack 0, which has all peers of the host and so is on every path. */
   @Test
-  @ExpectedFailure(bug = "known-15", message = "alarms of the listed link")
   void raisesNoAlarmIfTheFlowsEnterTheDestinationsSwitchByAnUnlistedPort() {
     fabric.isGenerated =
         flow ->
@@ -67,9 +65,36 @@ class HostAttachmentsTest {
             flow.source == HOST && usesFaultyLink(flow) ? UNLISTED_IFINDEX : getListedIfindex(flow);
     fabric.reportsInterfaces = false;
 
+    assertAdvisoryWithoutAlarm();
+  }
+
+  @Test
+  void raisesAnAlarmIfAllRemoteFlowsEnterTheDestinationsSwitchByAnUnlistedBundle() {
+    fabric.exportingRack = flow -> flow.destination / HOSTS_PER_RACK;
+    fabric.ingressIfindex =
+        flow ->
+            flow.source / HOSTS_PER_RACK == flow.destination / HOSTS_PER_RACK
+                ? getListedIfindex(flow)
+                : UNLISTED_IFINDEX;
+    fabric.reportsInterfaces = false;
+
     runFault();
 
-    assertThat(fabric.listAlarmChanges()).as("alarms of the listed link").isEmpty();
+    assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
+    assertThat(listContradictedHosts()).isEmpty();
+  }
+
+  @Test
+  void endsAnEarlierAlarmOnceTheRecordsShowAnUnlistedPort() {
+    runFault();
+    fabric.ingressIfindex =
+        flow ->
+            flow.source == HOST && usesFaultyLink(flow) ? UNLISTED_IFINDEX : getListedIfindex(flow);
+
+    fabric.runWindows(16, HostAttachmentsTest::blockSomeFlows);
+
+    assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised", "host20 RELOCALIZED");
+    assertThat(listAdvisoryChanges(fabric)).endsWith("HOST_OR_LINK [host20] raised");
   }
 
   private void assertAdvisoryWithoutAlarm() {
@@ -80,10 +105,11 @@ class HostAttachmentsTest {
   }
 
   private void runFault() {
-    fabric
-        .runWindows(24, HEALTHY)
-        .runWindows(
-            16, flow -> flow.isStalled = usesFaultyLink(flow) && flow.key.sourcePort() % 3 == 0);
+    fabric.runWindows(24, HEALTHY).runWindows(16, HostAttachmentsTest::blockSomeFlows);
+  }
+
+  private static void blockSomeFlows(TestFabric.Flow flow) {
+    flow.isStalled = usesFaultyLink(flow) && flow.key.sourcePort() % 3 == 0;
   }
 
   private static boolean usesFaultyLink(TestFabric.Flow flow) {

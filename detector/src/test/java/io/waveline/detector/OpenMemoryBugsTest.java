@@ -122,13 +122,43 @@ class OpenMemoryBugsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "known-26", message = STALE_ALARM)
   void endsTheAlarmOfARepairedLinkWhoseQueueResemblesTheFault() {
     raiseAlarm(delayFlows(flow -> flow.hasHost(HOST)));
 
     AlarmReviewTest.runIncast(fabric, HEALTHY);
 
-    assertThat(fabric.listAlarmChanges()).as(STALE_ALARM).hasSize(2);
+    assertThat(fabric.listAlarmChanges())
+        .as(STALE_ALARM)
+        .containsExactly("host20 raised", "host20 INCONCLUSIVE");
+  }
+
+  @Test
+  void endsTheAlarmOfARepairedLinkThatBulkFlowsDelayLikeTheFault() {
+    Consumer<TestFabric.Flow> delay =
+        delayFlows(flow -> flow.hasHost(HOST) && flow.durationMs < 5000);
+    raiseAlarm(delay);
+
+    for (int slice = 0; slice < 24; slice++) {
+      TestFabric.Flow bulk = fabric.new Flow(0, HOST);
+      bulk.octets = 12_000_000_000L;
+      bulk.durationMs = 10_000;
+      fabric.extraFlows.add(bulk);
+      fabric.runWindows(2, delay);
+    }
+
+    assertThat(fabric.listAlarmChanges())
+        .as(STALE_ALARM)
+        .containsExactly("host20 raised", "host20 INCONCLUSIVE");
+  }
+
+  @Test
+  void keepsTheAlarmOfAnUnrepairedLinkWhoseQueueResemblesTheFault() {
+    Consumer<TestFabric.Flow> fault = delayFlows(flow -> flow.hasHost(HOST));
+    raiseAlarm(fault);
+
+    AlarmReviewTest.runIncast(fabric, fault);
+
+    assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
   }
 
   @Test

@@ -4,7 +4,6 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
@@ -77,7 +76,6 @@ class PortAlarmsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "known-23", message = "direction beside the errors")
   void statesADirectionThatIncludesThatOfTheErrors() {
     pollPort(3, 0);
     impairment =
@@ -89,6 +87,15 @@ class PortAlarmsTest {
     assertThat(explanation.direction())
         .as("direction beside the errors")
         .isIn("both", "spine1 -> rack0");
+  }
+
+  @Test
+  void statesTheDirectionOfTheErrorsIfNoFlowIsSlow() {
+    pollPort(3, 0);
+    pollPort(4, 0.001);
+
+    assertThat(fabric.verdicts.getLast().details().links().getFirst().direction())
+        .isEqualTo("spine1 -> rack0");
   }
 
   @Test

@@ -179,7 +179,6 @@ final class RedundantCablesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "known-44", message = "alarms of a healthy cable")
   void raisesNoAlarmForAShaperOnOneInterfaceOfAHost() {
     double shapedBytesPerMs = 12_500;
     RedundantFabric fabric = new RedundantFabric(2).runWindows(HEALTHY_WINDOWS, HEALTHY);
@@ -193,6 +192,7 @@ final class RedundantCablesTest {
                     : 0);
 
     assertThat(fabric.listAlarmChanges()).as("alarms of a healthy cable").isEmpty();
+    assertThat(fabric.listAdvisories()).containsExactly("SUSPECTED_FAULT [h7-1]");
   }
 
   private static AlarmChange getFirstAlarm(RedundantFabric fabric) {

@@ -5,7 +5,6 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
@@ -109,7 +108,6 @@ class StaleIfindexesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "known-14", message = "alarm changes of the healthy link")
   void endsAnEarlierAlarmOnceTheNamesContradictTheInventory() {
     runFault();
     assertThat(fabric.listAlarmChanges()).containsExactly(HEALTHY_LINK + " raised");
@@ -118,7 +116,48 @@ class StaleIfindexesTest {
     fabric.runWindows(36, TestFabric.slowLink(HEALTHY_LINK));
 
     assertThat(fabric.listProblemSubjects(InputProblem.Kind.STALE_IFINDEXES)).hasSize(2);
-    assertThat(fabric.listAlarmChanges()).as("alarm changes of the healthy link").hasSize(2);
+    assertThat(fabric.listAlarmChanges())
+        .as("alarm changes of the healthy link")
+        .containsExactly(HEALTHY_LINK + " raised", HEALTHY_LINK + " RELOCALIZED");
+    assertThat(listAdvisoryChanges(fabric))
+        .last()
+        .asString()
+        .contains("LINK_SET", FAULTY_LINK, "raised");
+  }
+
+  @Test
+  void endsAnEarlierAlarmFromTheCountersOfAStaleHostPort() {
+    int host = 2 * TestFabric.HOSTS_PER_RACK;
+    fabric.hostPortName = index -> "swp" + index;
+    reducePortSpeed(
+        1, new InterfaceName(1, "swp" + host), new InterfaceName(2, "swp" + (host + 1)));
+    assertThat(fabric.listAlarmChanges()).containsExactly("host12 raised");
+
+    sendSwappedHostPortNames(host);
+    fabric.runWindows(2, HEALTHY);
+
+    assertThat(fabric.listAlarmChanges()).containsExactly("host12 raised", "host12 RELOCALIZED");
+  }
+
+  @Test
+  void keepsTheAlarmOfAHostLinkThatAddressesIdentify() {
+    fabric.hostPortName = index -> "swp" + index;
+    fabric.runWindows(24, HEALTHY).runWindows(12, TestFabric.slowLink("host12"));
+
+    sendSwappedHostPortNames(12);
+    fabric.runWindows(4, TestFabric.slowLink("host12"));
+
+    assertThat(fabric.listProblemSubjects(InputProblem.Kind.STALE_IFINDEXES)).hasSize(2);
+    assertThat(fabric.listAlarmChanges()).containsExactly("host12 raised");
+  }
+
+  private void sendSwappedHostPortNames(int host) {
+    fabric.extraMessages.add(
+        startMessage(ExportProtocol.IPFIX)
+            .addInterfaceName(new InterfaceName(1, "swp" + (host + 1)))
+            .addInterfaceName(new InterfaceName(2, "swp" + host))
+            .finish()
+            .toByteArray());
   }
 
   private void reducePortSpeed(int ifindex, InterfaceName first, InterfaceName second) {

@@ -5,7 +5,6 @@ import static io.waveline.detector.TestFabric.HOSTS_PER_RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.flow.FlowMessageWriter;
@@ -237,8 +236,24 @@ class UnknownLoadTest {
 
   /** The links have half of their stated speeds, so a small rise of the usual load fills one. */
   @Test
-  @ExpectedFailure(bug = "known-12", message = "alarms of a full link")
   void congestionOfAUsuallyBusyLinkRaisesNoAlarmIfAllSpeedsAreOverstated() {
+    slowUsuallyBusyLink();
+
+    assertThat(fabric.listAlarmChanges()).as("alarms of a full link").isEmpty();
+    assertSuspectedFault(UPLINK);
+  }
+
+  /** The records are those of the previous test. */
+  @Test
+  void faultOfAUsuallyBusyLinkRaisesAnAlarmIfItsSpeedIsVerified() {
+    fabric.isVerified = true;
+
+    slowUsuallyBusyLink();
+
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  private void slowUsuallyBusyLink() {
     fabric.speedFactor = 2;
     for (int slice = 0; slice < 30; slice++) {
       addElephant(ELEPHANT_OCTETS * 19 / 20);
@@ -246,12 +261,9 @@ class UnknownLoadTest {
     }
 
     runSlowLink(UPLINK, 8, () -> addElephant(ELEPHANT_OCTETS));
-
-    assertThat(fabric.listAlarmChanges()).as("alarms of a full link").isEmpty();
   }
 
   @Test
-  @ExpectedFailure(bug = "known-16", message = "alarms of a full link")
   void oneSampledFlowOfATerabitPerSecondToAnOutsideAddressIsCongestion() {
     fabric.speedFactor = 40;
     fabric.samplingInterval = 40;
@@ -272,17 +284,110 @@ class UnknownLoadTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "known-21", message = "alarms of a full link")
   void congestionByASilentRackInMaintenanceRaisesNoAlarm() {
     fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
-    long startMs = fabric.getWindowStartMs();
-    fabric.maintenance.add(
-        new Maintenance("", null, "rack" + SOURCE_RACK, null, "test", startMs, startMs + 600_000));
+    startSourceRackMaintenance();
     fabric.silentRack = SOURCE_RACK;
 
     runSlowLink(DOWNLINK, 12, () -> addElephant(ELEPHANT_OCTETS));
 
     assertThat(fabric.listAlarmChanges()).as("alarms of a full link").isEmpty();
+    assertSuspectedFault(DOWNLINK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void congestionByASmallSilentRackRaisesNoAlarm(boolean isInMaintenance) {
+    // The rack has under 5% of the hosts and of the records, so the windows stay complete.
+    fabric.idleHostCount = 200;
+    fabric.isGenerated =
+        flow -> flow.source / HOSTS_PER_RACK != SOURCE_RACK || flow.key.sourcePort() % 10 == 0;
+    fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
+    if (isInMaintenance) {
+      startSourceRackMaintenance();
+    }
+    fabric.silentRack = SOURCE_RACK;
+
+    runSlowLink(DOWNLINK, 12, () -> addElephant(ELEPHANT_OCTETS));
+
+    assertThat(fabric.verdicts.getLast().window().coverage()).isGreaterThan(0.95);
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .singleElement()
+        .asString()
+        .contains(DOWNLINK);
+  }
+
+  @Test
+  void rackThatIsDownInMaintenanceWithholdsNoAlarm() {
+    fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
+    startSourceRackMaintenance();
+    fabric.silentRack = SOURCE_RACK;
+    fabric.isGenerated = flow -> flow.destination / HOSTS_PER_RACK != SOURCE_RACK;
+
+    runSlowLink(DOWNLINK, 12, () -> {});
+
+    assertThat(fabric.listAlarmChanges()).containsExactly(DOWNLINK + " raised");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1, false", "true, 1, false", "false, 100, true", "true, 100, true"})
+  void outsideFlowWithholdsTheAlarmIfItCanFillTheLink(
+      boolean isInbound, int divisor, boolean isAlarmExpected) {
+    String link = isInbound ? DOWNLINK : UPLINK;
+    IpAddress outside = IpAddress.parse("192.0.2.1");
+    fabric.rackExport =
+        (_, record, writer) -> {
+          if (record.octets == ELEPHANT_OCTETS / divisor) {
+            record.setAddresses(
+                isInbound ? outside : TestFabric.getHostAddress(SOURCE_RACK * HOSTS_PER_RACK),
+                isInbound ? TestFabric.getHostAddress(0) : outside);
+          }
+          writer.addRecord(record);
+        };
+    fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
+
+    runSlowLink(link, 12, () -> addElephant(ELEPHANT_OCTETS / divisor));
+
+    assertThat(fabric.listAlarmChanges())
+        .isEqualTo(isAlarmExpected ? List.of(link + " raised") : List.of());
+    if (!isAlarmExpected) {
+      assertSuspectedFault(link);
+    }
+  }
+
+  /** The host of a gateway is known only by the port that the outside address is behind. */
+  @ParameterizedTest
+  @CsvSource({"false, 4, false", "true, 4, false", "false, 100, true"})
+  void outsideFlowWithholdsTheAlarmOfAHostLinkThatItCanFill(
+      boolean isGateway, int divisor, boolean isAlarmExpected) {
+    int host = SOURCE_RACK * HOSTS_PER_RACK;
+    fabric.rackExport =
+        (_, record, writer) -> {
+          if (record.octets == ELEPHANT_OCTETS / divisor) {
+            record.setAddresses(
+                isGateway ? IpAddress.parse("192.0.2.2") : TestFabric.getHostAddress(host),
+                IpAddress.parse("192.0.2.1"));
+            record.ingressIfindex = isGateway ? 1 : 0;
+          }
+          writer.addRecord(record);
+        };
+    fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
+
+    for (int slice = 0; slice < 12; slice++) {
+      addElephant(ELEPHANT_OCTETS / divisor);
+      fabric.runWindows(
+          2, TestFabric.delayFlows(flow -> flow.hasHost(host) && flow.durationMs < 5000));
+    }
+
+    assertThat(fabric.listAlarmChanges())
+        .isEqualTo(isAlarmExpected ? List.of("host" + host + " raised") : List.of());
+  }
+
+  private void startSourceRackMaintenance() {
+    long startMs = fabric.getWindowStartMs();
+    fabric.maintenance.add(
+        new Maintenance("", null, "rack" + SOURCE_RACK, null, "test", startMs, startMs + 600_000));
   }
 
   private void assertSuspectedFault(String link) {

@@ -4,6 +4,7 @@ import io.waveline.detector.attribution.Attribution.Alternative;
 import io.waveline.detector.attribution.causes.AttributionInput;
 import io.waveline.detector.attribution.causes.Cause;
 import io.waveline.detector.attribution.causes.Cause.Category;
+import io.waveline.detector.attribution.causes.Congestion;
 import io.waveline.detector.attribution.causes.LinkFault;
 import io.waveline.detector.attribution.model.FlowSelection;
 import io.waveline.detector.attribution.model.Impairment;
@@ -79,14 +80,14 @@ public final class RepairEvidence {
   }
 
   /**
-   * The flows are too fast for {@code impairment}, and what still slows them is confined to a
-   * direction with a surge of flows, or fits congestion better than a milder fault.
+   * What still slows the flows fits congestion better than a fault, or is confined to a direction
+   * with a surge of flows. A queue blocks no flows, so the flows must refute an {@code impairment}
+   * that does.
    */
   private static boolean isHiddenByCongestion(
       AttributionInput input, FlowSelection flows, Impairment impairment) {
-    boolean isUpLoaded = input.load().directions().get(0).hasArrivalSurge();
-    boolean isDownLoaded = input.load().directions().get(1).hasArrivalSurge();
-    if (computeImpairmentEvidence(flows, impairment) > MAX_IMPAIRMENT_EVIDENCE) {
+    boolean isRefuted = computeImpairmentEvidence(flows, impairment) <= MAX_IMPAIRMENT_EVIDENCE;
+    if (!isRefuted && (impairment.getValue(Parameter.BLOCKING) > 0 || !hasLoad(input))) {
       return false;
     }
     Attribution attribution = Attribution.attributeCause(input, flows);
@@ -99,8 +100,30 @@ public final class RepairEvidence {
                     other.comparison().category() == Category.CONGESTION
                         && other.computeLogOdds() < 0)
             .isPresent()
-        || (isUpLoaded != isDownLoaded
-            && !showsFault(flows.filterFlows((isUpLoaded ? Scope.DOWN : Scope.UP)::reachesData)));
+        || selectFlowsBesideSurge(input, flows)
+            .filter(
+                others ->
+                    isRefuted
+                        || computeImpairmentEvidence(others, impairment) <= MAX_IMPAIRMENT_EVIDENCE)
+            .filter(others -> !showsFault(others))
+            .isPresent();
+  }
+
+  /** Avoids the cost of an attribution for a link that cannot be congested. */
+  private static boolean hasLoad(AttributionInput input) {
+    return input.load().directions().stream()
+        .anyMatch(
+            direction ->
+                direction.hasArrivalSurge() || Congestion.hasNotableLoad(input, direction));
+  }
+
+  /** Returns the flows whose data avoids the direction with a surge, if exactly one has a surge. */
+  private static Optional<FlowSelection> selectFlowsBesideSurge(
+      AttributionInput input, FlowSelection flows) {
+    boolean isUpLoaded = input.load().directions().get(0).hasArrivalSurge();
+    return isUpLoaded == input.load().directions().get(1).hasArrivalSurge()
+        ? Optional.empty()
+        : Optional.of(flows.filterFlows((isUpLoaded ? Scope.DOWN : Scope.UP)::reachesData));
   }
 
   /** Returns whether flows that would have shown {@code impairment} show no fault at all. */

@@ -238,7 +238,7 @@ final class Accumulator {
     episode.addCoverage(subtreeCoverage);
     if (Math.min(subtreeCoverage, observation.coverage().getPodCoverage(candidate.getLink()))
             < LocalCoverage.MIN_LINK_COVERAGE
-        || observation.unknownRoutes().mayHideCongestion(candidate.getLink(), observation)
+        || observation.mayHideCongestion(candidate.getLink())
         || (!observation.coverage().isComplete()
             && episode.windowCount <= MAX_INCOMPLETE_WAIT_WINDOWS)) {
       episode.lastUncoveredMs = startMs;

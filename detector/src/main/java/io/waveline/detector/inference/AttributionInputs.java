@@ -15,6 +15,7 @@ import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.measurement.PortLoad;
 import io.waveline.detector.measurement.SwitchEvidence;
+import io.waveline.detector.observation.Capacities;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.ports.LinkPorts;
 import io.waveline.detector.scoring.Severity;
@@ -129,10 +130,12 @@ final class AttributionInputs {
         watchlist.getQueueDepths(),
         hasSpareCapacity
             ? 1
-            : evidence.members.stream()
-                .mapToInt(member -> member.flow.record.samplingInterval())
-                .max()
-                .orElse(Integer.MAX_VALUE),
+            : observation.silentRacks().hasSenders()
+                ? Integer.MAX_VALUE
+                : evidence.members.stream()
+                    .mapToInt(member -> member.flow.record.samplingInterval())
+                    .max()
+                    .orElse(Integer.MAX_VALUE),
         hasSpareCapacity ? SwitchEvidence.BUSY_UTILIZATION : Double.POSITIVE_INFINITY);
   }
 
@@ -154,11 +157,40 @@ final class AttributionInputs {
    */
   private static boolean hasUnconfirmedRise(
       Candidate candidate, Watchlist watchlist, Observation observation) {
-    Topology topology = observation.getTopology();
-    int link = candidate.getLink();
     return (hasRisenLoad(candidate, 0, observation) || hasRisenLoad(candidate, 1, observation))
-        && !observation.capacities().isScaleVerified(link)
-        && watchlist.switches.describePorts(link, topology).equals(LinkPorts.UNKNOWN);
+        && isScaleUnconfirmed(candidate.getLink(), watchlist, observation);
+  }
+
+  /** Returns whether a link's usual load would nearly fill it if the same were misstated. */
+  static boolean hasUnconfirmedPeakLoad(
+      Candidate candidate, Watchlist watchlist, Observation observation) {
+    return (hasPeakLoad(candidate, 0, observation) || hasPeakLoad(candidate, 1, observation))
+        && isScaleUnconfirmed(candidate.getLink(), watchlist, observation);
+  }
+
+  private static boolean isScaleUnconfirmed(
+      int link, Watchlist watchlist, Observation observation) {
+    return !observation.capacities().isScaleVerified(link)
+        && watchlist
+            .switches
+            .describePorts(link, observation.getTopology())
+            .equals(LinkPorts.UNKNOWN);
+  }
+
+  /** Such a link can be nearly full already, so that no measurable rise is needed to fill it. */
+  private static boolean hasPeakLoad(Candidate candidate, int direction, Observation observation) {
+    int link = candidate.getLink();
+    Capacities capacities = observation.capacities();
+    Episode episode = candidate.getEpisode();
+    double usual = capacities.getUsualUtilization(2 * link + direction);
+    double utilization =
+        usual + episode.getLoad(direction).computeMeanRise(episode.getWindowCount());
+    // A link that is busy at its stated capacity has no hidden load.
+    return utilization < SwitchEvidence.BUSY_UTILIZATION
+        && Math.min(utilization, BUSY_LOAD_FACTOR * usual)
+            > Math.max(
+                ORDINARY_LOAD_FACTOR * capacities.getFabricUtilization(link),
+                SwitchEvidence.BUSY_UTILIZATION * capacities.getPeakUtilization(link));
   }
 
   /**

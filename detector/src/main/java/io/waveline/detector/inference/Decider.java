@@ -128,13 +128,14 @@ record Decider(
     return decided;
   }
 
-  /** No later record can show the load of a link whose sampling interval or speed is in doubt. */
+  /** No later record can show a load that is misstated, or that the counts of links omit. */
   private Conclusion concludeWithUnknownLoad(Assessment assessment) {
     Candidate candidate = assessment.candidate();
     Conclusion conclusion = assessment.createConclusion();
     boolean isSuspected =
         conclusion.kind() == Conclusion.Kind.UNDECIDED
-            && AttributionInputs.isLoadDoubted(candidate, watchlist, observation)
+            && (AttributionInputs.isLoadDoubted(candidate, watchlist, observation)
+                || observation.mayLackLoad(candidate.getLink()))
             && assessment.isFaultOrUnknownLoad()
             && !NamingRules.awaitsLoad(
                 observation.context().getEndMs() - conclusion.onsetMs(),

@@ -8,6 +8,7 @@ import io.waveline.detector.attribution.model.Impairment;
 import io.waveline.detector.attribution.model.Parameter;
 import io.waveline.detector.attribution.model.Scope;
 import io.waveline.detector.attribution.sample.HostActivity;
+import io.waveline.detector.attribution.sample.Recurrence;
 import io.waveline.detector.candidate.Candidate;
 import io.waveline.detector.candidate.Episode;
 import io.waveline.detector.candidate.Watchlist;
@@ -41,6 +42,7 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
     Candidate candidate = assessment.candidate();
     Conclusion conclusion = located.conclusion();
     long endMs = observation.context().getEndMs();
+    boolean isHostLink = topology.isHostLink(candidate.getLink());
     return new FaultEvidence(
         topology.getLinkId(candidate.getLink()),
         endMs,
@@ -49,7 +51,8 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
             : endMs - candidate.getEpisode().getWindowCount() * Windows.LENGTH_MS,
         conclusion.onsetMs(),
         located.canAlarm(),
-        topology.isHostLink(candidate.getLink()) && !rulesOutHost(assessment),
+        isHostLink && !rulesOutHost(assessment),
+        isHostLink && rulesOutHost(assessment),
         conclusion.measurement().map(Measurement::source).orElse(Source.FLOW_DURATIONS),
         conclusion.measurement().map(Measurement::lossRate).orElse(0.0),
         conclusion.symptom(),
@@ -97,16 +100,28 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
         IntStream.range(0, 2)
             .anyMatch(
                 direction ->
-                    assessment.candidate().getEpisode().getLoad(direction).hasArrivalSurge()));
+                    assessment.candidate().getEpisode().getLoad(direction).hasArrivalSurge()),
+        AttributionInputs.hasUnconfirmedPeakLoad(assessment.candidate(), watchlist, observation));
   }
 
-  /** Only flows whose data takes the impaired direction can fill it, so their exporters count. */
-  private static int findFlowSamplingInterval(Assessment assessment) {
+  /**
+   * Only flows whose data takes the impaired direction can fill it, so their exporters count. A
+   * silent exporter misses every flow.
+   */
+  private int findFlowSamplingInterval(Assessment assessment) {
     Scope scope =
         assessment
             .attribution()
             .map(result -> result.fault().fit().impairment().scope())
             .orElse(Scope.BOTH_DIRECTIONS);
+    Topology topology = observation.getTopology();
+    boolean hasOnlyLocalSenders =
+        scope == Scope.UP
+            && topology.getTier(topology.getSourceDevice(2 * assessment.candidate().getLink()))
+                <= 1;
+    if (observation.silentRacks().hasSenders() && !hasOnlyLocalSenders) {
+      return Integer.MAX_VALUE;
+    }
     List<Member> members = assessment.evidence().members;
     List<Member> senders =
         members.stream()
@@ -137,9 +152,7 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
                     .map(loss -> loss.direction() == direction)
                     .orElseGet(() -> isSuspectedQueue(candidate, direction)));
     if (conclusion.symptom() == Symptom.FLAPPING) {
-      // A port that goes down for good, after the outages, is that of a host that was powered off.
-      if (watchlist.switches.hasFlappingPort(
-          candidate.getLink(), candidate::isInRecurringGap, observation)) {
+      if (isDownRepeatedly(candidate)) {
         return PortState.DOWN;
       }
       state = state == PortState.DOWN ? PortState.UNKNOWN : state;
@@ -147,6 +160,15 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
     return (state == PortState.UNKNOWN && watchlist.switches.ports.isPolled(candidate.getLink()))
         ? PortState.PENDING
         : state;
+  }
+
+  /** The port of a host that pauses can go down once, in a power cycle of any length. */
+  private boolean isDownRepeatedly(Candidate candidate) {
+    int link = candidate.getLink();
+    return watchlist.switches.hasFlappingPort(link, candidate::isInRecurringGap, observation)
+        && Recurrence.areInSeparateGaps(
+            Objects.requireNonNull(candidate.getSample()).listFlows(),
+            watchlist.switches.ports.listDownTimesMs(link));
   }
 
   /** On a host link, only the direction toward the host has a switch's queue. */
@@ -195,6 +217,7 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
     return new FaultEvidence.Flows(
         fault.flows().indexes().length,
         fault.flows().isPacketSampled(),
+        fault.findResolutionMs() < 1,
         new FaultEvidence.Impairment(
             fault.fit().computeLogPosterior(),
             impairment.getValue(Parameter.SHARE),

@@ -5,6 +5,9 @@ import io.waveline.detector.attribution.causes.CountCause;
 import io.waveline.detector.candidate.Candidate;
 import io.waveline.detector.candidate.Siblings;
 import io.waveline.detector.candidate.Watchlist;
+import io.waveline.detector.conclusion.Conclusion;
+import io.waveline.detector.conclusion.Measurement;
+import io.waveline.detector.lifecycle.OpenAlarm;
 import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.Location;
 import io.waveline.detector.localization.WindowEvidence.Member;
@@ -26,6 +29,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -272,7 +276,7 @@ public final class Reports {
         getStatus(assessment),
         describeStatus(assessment),
         Rounding.roundFigure(candidate.getScore()),
-        describeDirection(candidate),
+        describeDirection(assessment),
         candidate.summarizeEvidence(),
         getUtilization(candidate),
         Rounding.roundFigure(observation.coverage().getSubtreeCoverage(link)),
@@ -288,12 +292,23 @@ public final class Reports {
    * without outliers, so its slow flows are those whose ACKs meet it. On a host link, slow flows in
    * both directions can also be one direction's data and ACKs.
    */
-  private String describeDirection(Candidate candidate) {
+  private String describeDirection(Assessment assessment) {
+    Candidate candidate = assessment.candidate();
+    Optional<Integer> measured = findMeasuredDirection(assessment);
     boolean isUpward = hasExcessLoad(candidate, 2 * candidate.getLink());
     boolean isDownward = hasExcessLoad(candidate, 2 * candidate.getLink() + 1);
-    if (candidate.hasAlarm() || !(isUpward || isDownward || candidate.isCongested())) {
-      isUpward = Hypotheses.hasDirection(candidate.getPattern(), 0);
-      isDownward = Hypotheses.hasDirection(candidate.getPattern(), 1);
+    if (candidate.hasAlarm()
+        || measured.isPresent()
+        || !(isUpward || isDownward || candidate.isCongested())) {
+      // Without slow flows, the best pattern is arbitrary.
+      boolean usesPattern =
+          measured.isEmpty() || candidate.getScore() >= Hypotheses.computeSuspectScore(topology);
+      IntPredicate isImpaired =
+          direction ->
+              measured.equals(Optional.of(direction))
+                  || (usesPattern && Hypotheses.hasDirection(candidate.getPattern(), direction));
+      isUpward = isImpaired.test(0);
+      isDownward = isImpaired.test(1);
     } else if (!isUpward && !isDownward) {
       return "unknown";
     }
@@ -303,6 +318,14 @@ public final class Reports {
         : topology.getDeviceName(topology.getSourceDevice(directedLink))
             + " -> "
             + topology.getDeviceName(topology.getTargetDevice(directedLink));
+  }
+
+  /** Returns the direction of the switches' counts that the explanation gives as its reason. */
+  private static Optional<Integer> findMeasuredDirection(Assessment assessment) {
+    OpenAlarm alarm = assessment.candidate().getAlarm();
+    return alarm != null
+        ? alarm.findMeasuredDirection()
+        : assessment.revision().flatMap(Conclusion::measurement).map(Measurement::direction);
   }
 
   private boolean hasExcessLoad(Candidate candidate, int directedLink) {

@@ -80,11 +80,13 @@ public final class Lifecycle {
       return;
     }
     AlarmReason reason =
-        alarm.advanceWindow(
-            evidence,
-            watchlist.describePorts(evidence.link, topology),
-            hasLeftBundle(evidence.link, evidence),
-            observation);
+        positions.isRefuted(evidence.link, alarm.isTraced())
+            ? AlarmReason.RELOCALIZED
+            : alarm.advanceWindow(
+                evidence,
+                watchlist.describePorts(evidence.link, topology),
+                hasLeftBundle(evidence.link, evidence),
+                observation);
     if (reason != null) {
       alarmChanges.add(
           AlarmChange.supersede(
@@ -156,12 +158,8 @@ public final class Lifecycle {
                 "the host also has flows on a link that links.csv lacks, and the fault may be there");
       }
     }
-    // Flows identify a host's link by its address, but port counters only by an ifindex.
-    if (kind == Kind.LINK_FAULT
-        && !(conclusion.isTraced()
-            && topology.isHostLink(candidate.getLink())
-            && !topology.isMultihomedLink(candidate.getLink()))) {
-      location = positions.addConfusedLinks(location, candidate.getLink());
+    if (kind == Kind.LINK_FAULT) {
+      location = positions.addConfusedLinks(location, candidate.getLink(), conclusion.isTraced());
     }
     location = maintenance.narrowLocation(location);
     if (maintenance.markTiedLinks(location, observation)
@@ -371,7 +369,8 @@ public final class Lifecycle {
             .measurement()
             .filter(_ -> candidate.getScore() < Hypotheses.computeThreshold(topology))
             .map(measurement -> Hypotheses.getWidespreadFault(measurement.direction()))
-            .orElseGet(candidate::findBestHypothesis));
+            .orElseGet(candidate::findBestHypothesis),
+        conclusion);
   }
 
   /** Raises the alarm of a conclusion that {@link LocatedConclusion#canAlarm}. */

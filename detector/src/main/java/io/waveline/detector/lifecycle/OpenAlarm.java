@@ -5,6 +5,8 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.detector.attribution.Attribution;
 import io.waveline.detector.attribution.RepairEvidence.Review;
 import io.waveline.detector.attribution.model.Impairment;
+import io.waveline.detector.conclusion.Conclusion;
+import io.waveline.detector.conclusion.Measurement;
 import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.Observation;
@@ -14,6 +16,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.window.verdict.AlarmReason;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,8 @@ public final class OpenAlarm {
 
   /** The consecutive reviews that another cause must win to end the alarm. */
   private static final int MIN_LOST_REVIEW_COUNT = 4;
+
+  private static final int UNMEASURED = -1;
 
   private final Recovery recovery;
   private int lostReviewCount;
@@ -46,6 +51,18 @@ public final class OpenAlarm {
   /** The {@link LinkPorts#faults} that no later counter sample has refuted. */
   private int portFaults;
 
+  /** The direction in which the switches' counts showed the fault, or {@link #UNMEASURED}. */
+  private int measuredDirection = UNMEASURED;
+
+  /** Whether the addresses of flows located the fault, rather than the ifindex of a port. */
+  private boolean isTraced = true;
+
+  OpenAlarm(int hypothesis, Conclusion conclusion) {
+    this(hypothesis);
+    measuredDirection = conclusion.measurement().map(Measurement::direction).orElse(UNMEASURED);
+    isTraced = conclusion.isTraced();
+  }
+
   public OpenAlarm(int hypothesis) {
     this(new Recovery(hypothesis));
   }
@@ -56,6 +73,14 @@ public final class OpenAlarm {
 
   public int getHypothesis() {
     return recovery.hypothesis;
+  }
+
+  public Optional<Integer> findMeasuredDirection() {
+    return Optional.of(measuredDirection).filter(direction -> direction != UNMEASURED);
+  }
+
+  boolean isTraced() {
+    return isTraced;
   }
 
   /** Returns whether the link's slow flows have ceased. */
@@ -189,7 +214,7 @@ public final class OpenAlarm {
     if (impairment != null) {
       impairment.writeTo(writer);
     }
-    writer.writeVarLong(unsupportedReviewCount);
+    writer.writeVarLong(unsupportedReviewCount).writeInt(measuredDirection).writeBoolean(isTraced);
   }
 
   public static OpenAlarm readFrom(BinaryReader reader, int version) {
@@ -201,6 +226,8 @@ public final class OpenAlarm {
       alarm.impairment = reader.readBoolean() ? Impairment.readFrom(reader) : null;
     }
     alarm.unsupportedReviewCount = version > 4 ? reader.readVarInt() : alarm.lostReviewCount;
+    alarm.measuredDirection = version > 8 ? reader.readInt() : UNMEASURED;
+    alarm.isTraced = version > 8 ? reader.readBoolean() : alarm.portFaults == 0;
     return alarm;
   }
 }

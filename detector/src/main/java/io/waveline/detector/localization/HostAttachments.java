@@ -5,6 +5,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.PortCheck;
+import io.waveline.detector.rounds.PortSenders;
 import io.waveline.detector.rounds.Statistic;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.topology.TopologyChange;
@@ -54,19 +55,31 @@ public final class HostAttachments {
               || ((isForeign || Statistic.UNLISTED_HOST_PORT.isKindOf(key))
                   && reportsHostPorts(
                       topology.getTargetDevice(2 * link), statistics, contradictedSwitches))) {
-            Counts old = countsByLink.getOrDefault(link, Counts.ZERO);
-            countsByLink.put(
-                link,
-                new Counts(
-                    old.total,
-                    old.unlistedPort + (isForeign ? 0 : (float) count),
-                    old.foreignPort + (isForeign ? (float) count : 0)));
+            addCount(link, count, isForeign);
+          }
+        });
+    PortSenders.forEachSoleSender(
+        statistics,
+        (link, count) -> {
+          // A few records of a shared port can have one sender by chance.
+          if ((double) count >= MIN_COUNT) {
+            addCount(link, count, false);
           }
         });
     countsByLink.values().removeIf(old -> old.unlistedPort + old.foreignPort < 0.5);
     countsByLink.replaceAll(
         (link, old) ->
             new Counts(old.total + countOutliers(counts, link), old.unlistedPort, old.foreignPort));
+  }
+
+  private void addCount(int link, long count, boolean isForeign) {
+    Counts old = countsByLink.getOrDefault(link, Counts.ZERO);
+    countsByLink.put(
+        link,
+        new Counts(
+            old.total,
+            old.unlistedPort + (isForeign ? 0 : (float) count),
+            old.foreignPort + (isForeign ? (float) count : 0)));
   }
 
   /** A switch may report VLAN interfaces, or a numbering of its own, in place of host ports. */

@@ -106,11 +106,24 @@ public final class Positions {
   }
 
   /** Returns {@code location} with the links whose ports {@code link} may have been taken for. */
-  public Location addConfusedLinks(Location location, int link) {
+  public Location addConfusedLinks(Location location, int link, boolean isTraced) {
     return addLinks(
         location,
-        staleIfindexes.listConfusedLinks(link, topology),
+        listConfusedLinks(link, isTraced),
         "a switch gives its interfaces other ifindexes than links.csv (see 'waveline doctor'), so the link is uncertain");
+  }
+
+  /** Returns whether the switches now contradict the inventory that put a fault on {@code link}. */
+  public boolean isRefuted(int link, boolean isTraced) {
+    return listConfusedLinks(link, isTraced).anyMatch(other -> other != link)
+        || (isTraced && hasUnlistedAlternative(link));
+  }
+
+  /** Flows identify a host's link by its address, but port counters only by an ifindex. */
+  private IntStream listConfusedLinks(int link, boolean isTraced) {
+    return isTraced && topology.isHostLink(link) && !topology.isMultihomedLink(link)
+        ? IntStream.empty()
+        : staleIfindexes.listConfusedLinks(link, topology);
   }
 
   /** Returns whether the slow flows of a host link may have taken a link that is not listed. */

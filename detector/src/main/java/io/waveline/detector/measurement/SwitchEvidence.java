@@ -55,7 +55,7 @@ public final class SwitchEvidence {
   private static final long MAX_RESUMPTION_MS = 20_000;
 
   private static final Section DEFICITS = new Section("packet_deficits", 1);
-  private static final Section PORTS = new Section("port_counters", 6);
+  private static final Section PORTS = new Section("port_counters", 7);
 
   private static final Section LOADS = new Section("lossy_link_loads", 1);
 
@@ -301,7 +301,7 @@ public final class SwitchEvidence {
     Capacities capacities = observation.capacities();
     return !capacities.isLoadTrusted(directedLink >> 1)
         || !observation.coverage().isCovered(directedLink >> 1)
-        || observation.unknownRoutes().mayHideCongestion(directedLink >> 1, observation)
+        || observation.mayHideCongestion(directedLink >> 1)
         || Incasts.hasSurge(directedLink, observation)
         || observation.getUtilization(directedLink)
             >= Math.min(BUSY_UTILIZATION, capacities.getUsualUtilization(directedLink) + BUSY_RISE);

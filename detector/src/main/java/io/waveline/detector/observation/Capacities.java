@@ -58,8 +58,11 @@ public final class Capacities {
   /** By link whose ports contradict the inventory: their lower speed. Either may be wrong. */
   private final Int2DoubleMap contradictedSpeedsGbps = new Int2DoubleOpenHashMap();
 
-  private final double hostMean;
-  private final double coreMean;
+  private final UsualLoads hostLoads;
+  private final UsualLoads coreLoads;
+
+  /** The mean and the highest stated utilization of a sample of one class of links. */
+  private record UsualLoads(double mean, double max) {}
 
   public Capacities(
       Topology topology,
@@ -80,8 +83,8 @@ public final class Capacities {
             contradictedSpeedsGbps.put((int) link, (double) speedGbps);
           }
         });
-    hostMean = computeMean(0, 2 * topology.getHostLinkCount());
-    coreMean = computeMean(2 * topology.getHostLinkCount(), topology.getDirectedLinkCount());
+    hostLoads = sampleLoads(0, 2 * topology.getHostLinkCount());
+    coreLoads = sampleLoads(2 * topology.getHostLinkCount(), topology.getDirectedLinkCount());
   }
 
   /** Returns the bytes that fill one direction of {@code link} for a window. */
@@ -136,7 +139,7 @@ public final class Capacities {
             Kind.OVERLOADED_LINKS, topology.getLinkId(link), getStatedUtilization(link));
       }
     }
-    double utilization = Math.max(hostMean, coreMean);
+    double utilization = Math.max(hostLoads.mean, coreLoads.mean);
     if (topology.getHostLinkCount() >= MIN_LOADED_HOST_COUNT
         && utilization > 0
         && utilization < MIN_FABRIC_UTILIZATION) {
@@ -193,12 +196,20 @@ public final class Capacities {
     return getMean(link) / getScale(link);
   }
 
+  /**
+   * Returns the usual utilization of the busiest links, on the scale of {@code link}. No link is
+   * more than full, so this bounds the factor by which all speeds or intervals can be misstated.
+   */
+  public double getPeakUtilization(int link) {
+    return Math.max(hostLoads.max, coreLoads.max) / getScale(link);
+  }
+
   private double getMean(int link) {
-    return topology.isHostLink(link) ? hostMean : coreMean;
+    return (topology.isHostLink(link) ? hostLoads : coreLoads).mean;
   }
 
   /** Leaves out single links with a misstated speed. The odd step visits both directions. */
-  private double computeMean(int firstDirectedLink, int endDirectedLink) {
+  private UsualLoads sampleLoads(int firstDirectedLink, int endDirectedLink) {
     int step = (endDirectedLink - firstDirectedLink) / MAX_SAMPLE_SIZE | 1;
     double[] utilizations =
         IntStream.iterate(firstDirectedLink, link -> link < endDirectedLink, link -> link + step)
@@ -212,6 +223,8 @@ public final class Capacities {
             loaded.length == 0 ? 0 : MAX_MEDIAN_FACTOR * loaded[(loaded.length - 1) / 2]);
     double[] ordinary =
         Arrays.stream(utilizations).filter(utilization -> utilization <= limit).toArray();
-    return Arrays.stream(ordinary).reduce(0, Double::sum) / Math.max(1, ordinary.length);
+    return new UsualLoads(
+        Arrays.stream(ordinary).reduce(0, Double::sum) / Math.max(1, ordinary.length),
+        Arrays.stream(ordinary).max().orElse(0));
   }
 }

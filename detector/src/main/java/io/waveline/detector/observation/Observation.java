@@ -33,6 +33,8 @@ public record Observation(
     BitSet distrustedSwitches,
     LocalCoverage coverage,
     UnknownRoutes unknownRoutes,
+    OutsideFlows outsideFlows,
+    SilentRacks silentRacks,
     Capacities capacities,
     SliceLatencies sliceLatencies,
     boolean isWarmingUp,
@@ -69,6 +71,16 @@ public record Observation(
 
   public double getUtilization(int directedLink) {
     return counts.getLoadBytes(directedLink) / capacities.getCapacityBytes(directedLink >> 1);
+  }
+
+  /** Returns whether flows that the counts of {@code link} lack in this window may fill it. */
+  public boolean mayHideCongestion(int link) {
+    return mayLackLoad(link) || unknownRoutes.mayHideCongestion(link, this);
+  }
+
+  /** The same for the flows that no routes would put into those counts. */
+  public boolean mayLackLoad(int link) {
+    return silentRacks.hidesFabricLoad() || outsideFlows.mayHideCongestion(link, this);
   }
 
   /** Returns whether {@code directedLink} has over half of its usual scored flows. */

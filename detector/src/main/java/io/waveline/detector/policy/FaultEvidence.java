@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param episodeStartMs the start of the first window with evidence against the link
  * @param onsetMs a time at which the impairment had begun
  * @param canAlarm whether the window is complete, and no other link can have the fault instead
+ * @param isHostLink whether a host can have slowed the flows; false if {@code isIsolatedHostCable}
+ * @param isIsolatedHostCable whether the link is one of a host's cables, and another one is healthy
  * @param measuredLossRate the share of the packets that a {@link Source#PACKET_DEFICIT} lacks, or 0
  * @param flows null if only the counts of switches show the fault
  */
@@ -21,6 +23,7 @@ public record FaultEvidence(
     long onsetMs,
     boolean canAlarm,
     boolean isHostLink,
+    boolean isIsolatedHostCable,
     Source source,
     double measuredLossRate,
     Symptom symptom,
@@ -73,6 +76,8 @@ public record FaultEvidence(
    *     overflowing queue
    * @param hasRisen whether a direction exports a quarter of its speed more than usual
    * @param hasFlowSurge whether a direction has had far more new flows than usual in the episode
+   * @param hasUnconfirmedPeak whether the link is among the busiest, and nothing confirms its speed
+   *     and the sampling intervals
    */
   public record Load(
       double speedGbps,
@@ -82,7 +87,8 @@ public record FaultEvidence(
       PortState portState,
       List<Double> discardRates,
       boolean hasRisen,
-      boolean hasFlowSurge) {}
+      boolean hasFlowSurge,
+      boolean hasUnconfirmedPeak) {}
 
   /**
    * What the durations of the sampled flows show. Evidence is a log-likelihood ratio in nats.
@@ -93,6 +99,7 @@ public record FaultEvidence(
   public record Flows(
       int flowCount,
       boolean isPacketSampled,
+      boolean hasSubmillisecondDurations,
       Impairment impairment,
       Breadth breadth,
       RoundTrips roundTrips,

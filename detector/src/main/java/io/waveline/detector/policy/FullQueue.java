@@ -50,6 +50,7 @@ record FullQueue(FaultEvidence evidence, Flows flows) {
   Optional<Doubt> findDoubt(PolicyState state) {
     return Doubt.RISEN_LOAD
         .keepUnless(!hasRisenLoad())
+        .or(() -> Doubt.UNKNOWN_LOAD.keepUnless(!mayBeUsuallyFull()))
         .or(() -> Doubt.UNSEEN_LOAD.keepUnless(evidence.load().isKnown() && isContradicted()))
         .or(() -> Doubt.RECENT_LOAD.keepUnless(hasLasted(state)));
   }
@@ -58,6 +59,13 @@ record FullQueue(FaultEvidence evidence, Flows flows) {
   boolean hasRisenLoad() {
     return evidence.load().flowSamplingInterval() > 1
         && flows.controls().loadRise() >= MIN_LOAD_RISE;
+  }
+
+  /** On a host link, latency wins only if large flows stay fast in each direction. */
+  private boolean mayBeUsuallyFull() {
+    return evidence.load().hasUnconfirmedPeak()
+        && !isUnlikeAnyQueue()
+        && !(evidence.isHostLink() && evidence.symptom() == Symptom.LATENCY);
   }
 
   /** Returns the size of a queue that would add the fitted delay at the link's speed. */

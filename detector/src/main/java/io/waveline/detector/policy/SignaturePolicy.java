@@ -116,6 +116,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
             List.of(
                 policy.checkUnknownLoad(),
                 policy.findDoubt(signature),
+                policy.checkInterfaceShaper(),
                 policy.checkSampledSpans(),
                 policy.checkSymptom()));
     return doubt.filter(open -> !open.isWait()).isPresent()
@@ -226,8 +227,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
               List.of(
                   checkDiscards(1),
                   checkBulkFlows(),
-                  Doubt.HOST_STACK.keepUnless(
-                      evidence.load().portState() == PortState.UNKNOWN || !isBriefDelayDoubted()),
+                  checkHostStack(),
                   checkWindow(),
                   checkHostFactor(),
                   checkBreadth(),
@@ -274,6 +274,19 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     return checkRepeatedWins(REPEATED_WIN_COUNT).filter(_ -> mayBeIncast || !hasOverwhelmingLoss());
   }
 
+  /** A healthy second cable rules out the host as a whole, but each interface can have a shaper. */
+  private Optional<Doubt> checkInterfaceShaper() {
+    if (!evidence.isIsolatedHostCable() || evidence.source() != Source.FLOW_DURATIONS) {
+      return Optional.empty();
+    }
+    return switch (evidence.symptom()) {
+      case REDUCED_RATE -> Optional.of(Doubt.HOST_QUEUE);
+      case LATENCY -> checkWindow();
+      case LOSS -> checkShallowShaper();
+      case BLACKHOLE, FLAPPING, UNKNOWN -> Optional.empty();
+    };
+  }
+
   /** The spans between sampled packets are too coarse to tell a host's waits from its link's. */
   private Optional<Doubt> checkSampledSpans() {
     return Doubt.SLOW_HOST.keepUnless(
@@ -304,6 +317,17 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     return Doubt.DISCARDS.keepUnless(
         discardingCount < directionCount
             || !(evidence.symptom() == Symptom.LOSS || isDelayBrief()));
+  }
+
+  /**
+   * The attribution tells a brief delay from a slow stack by the durations of small flows, which
+   * millisecond timestamps do not resolve.
+   */
+  private Optional<Doubt> checkHostStack() {
+    boolean isUnresolved = hasOnlyBriefDelay() && !flows.hasSubmillisecondDurations();
+    return Doubt.HOST_STACK.keepUnless(
+        !isUnresolved
+            && (evidence.load().portState() == PortState.UNKNOWN || !isBriefDelayDoubted()));
   }
 
   /**

@@ -134,7 +134,7 @@ public final class PortMonitor {
                 : CompactReading.decode(getFullSpeedReading(port), previousErrorCount, reading);
         trackedPorts.put(
             port,
-            new TrackedPort(previous, previous, reading, reading.timeMs(), 0, reading.timeMs()));
+            new TrackedPort(previous, previous, reading, reading.timeMs(), 0, reading.timeMs(), 0));
       } else {
         trackedPorts.remove(port);
       }
@@ -208,7 +208,7 @@ public final class PortMonitor {
 
   /** Returns the times of the recent samples in which a port of {@code link} was down. */
   public LongStream listDownTimesMs(int link) {
-    return listEnds(link).flatMap(TrackedPort::listDownSamples).mapToLong(PortReading::timeMs);
+    return listEnds(link).flatMapToLong(TrackedPort::listDownTimesMs);
   }
 
   private Stream<TrackedPort> listEnds(int link) {

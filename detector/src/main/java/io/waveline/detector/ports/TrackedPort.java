@@ -3,6 +3,7 @@ package io.waveline.detector.ports;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -13,6 +14,8 @@ import java.util.stream.Stream;
  *     is a leaky bucket
  * @param errorsSinceMs the time of the first sample of the present series with excess input errors;
  *     without one, that of the latest sample
+ * @param earlierDownMs the time of the latest sample before these three in which the port was down,
+ *     or 0
  */
 record TrackedPort(
     PortReading oldest,
@@ -20,7 +23,8 @@ record TrackedPort(
     PortReading latest,
     long speedSinceMs,
     long excessMs,
-    long errorsSinceMs) {
+    long errorsSinceMs,
+    long earlierDownMs) {
   /** Samples are timed by their arrival, so a full port can show this utilization. */
   private static final double MAX_UTILIZATION = 1.25;
 
@@ -44,7 +48,8 @@ record TrackedPort(
         /* latest= */ reading,
         reading.hasSameSpeed(latest) ? speedSinceMs : reading.timeMs(),
         reading.hasSameSpeed(latest) ? computeExcessMs(reading) : 0,
-        hasExcessErrors() ? errorsSinceMs : reading.timeMs());
+        hasExcessErrors() ? errorsSinceMs : reading.timeMs(),
+        oldest.isUp() ? earlierDownMs : oldest.timeMs());
   }
 
   boolean hasExcessErrors() {
@@ -77,7 +82,8 @@ record TrackedPort(
         latest.withPort(port),
         speedSinceMs,
         excessMs,
-        errorsSinceMs);
+        errorsSinceMs,
+        earlierDownMs);
   }
 
   Optional<PortTraffic> computeTraffic(boolean isOutput) {
@@ -92,8 +98,12 @@ record TrackedPort(
         && (previous.hasSameCounts(latest) || (previous.isUp() && latest.isUp()));
   }
 
-  Stream<PortReading> listDownSamples() {
-    return Stream.of(oldest, previous, latest).filter(sample -> !sample.isUp());
+  LongStream listDownTimesMs() {
+    return LongStream.concat(
+        LongStream.of(earlierDownMs).filter(timeMs -> timeMs > 0),
+        Stream.of(oldest, previous, latest)
+            .filter(sample -> !sample.isUp())
+            .mapToLong(PortReading::timeMs));
   }
 
   boolean isSpeedRepeated() {
@@ -136,7 +146,11 @@ record TrackedPort(
     previous.writeTo(writer);
     latest.writeTo(writer);
     oldest.writeTo(writer);
-    writer.writeVarLong(speedSinceMs).writeVarLong(excessMs).writeVarLong(errorsSinceMs);
+    writer
+        .writeVarLong(speedSinceMs)
+        .writeVarLong(excessMs)
+        .writeVarLong(errorsSinceMs)
+        .writeVarLong(earlierDownMs);
   }
 
   static TrackedPort readFrom(BinaryReader reader, int version) {
@@ -152,6 +166,7 @@ record TrackedPort(
         latest,
         reader.readVarLong(),
         version > 3 ? reader.readVarLong() : 0,
-        version > 4 ? reader.readVarLong() : previous.timeMs());
+        version > 4 ? reader.readVarLong() : previous.timeMs(),
+        version > 6 ? reader.readVarLong() : 0);
   }
 }

@@ -14,9 +14,18 @@ public enum OutsideTraffic {
 
   public static final int KIND_COUNT = values().length;
 
-  /** Returns the index of a counter of {@link Statistic#OUTSIDE_LOAD_BYTES}. */
+  /** Returns the index of a counter of {@link Statistic#OUTSIDE_LOAD_KIB}. */
   public int getCounterIndex(int device, int meteringPoint) {
     return (device * KIND_COUNT + getColumn()) * METERING_POINT_COUNT + meteringPoint;
+  }
+
+  /**
+   * Returns the index of a counter of {@link Statistic#OUTSIDE_HOST_LOAD_KIB}.
+   *
+   * @param direction 0 for the traffic that {@code host} sends, and 1 for that which it receives
+   */
+  public static int getHostCounterIndex(int host, int direction, int meteringPoint) {
+    return (2 * host + direction) * METERING_POINT_COUNT + meteringPoint;
   }
 
   @SuppressWarnings("EnumOrdinal")

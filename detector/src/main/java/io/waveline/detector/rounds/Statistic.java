@@ -27,8 +27,8 @@ public enum Statistic {
   SAMPLED_LOAD_BYTES,
   /** Their source and destination ports, by port. */
   SAMPLED_PORT,
-  /** The octets of flows with an unknown host, by {@link OutsideTraffic#getCounterIndex}. */
-  OUTSIDE_LOAD_BYTES,
+  /** The KiB of flows with an unknown host, by {@link OutsideTraffic#getCounterIndex}. */
+  OUTSIDE_LOAD_KIB,
 
   /** Scored records of a sample of the flows, by flow hash. */
   FLOW_SKETCH,
@@ -40,10 +40,10 @@ public enum Statistic {
   /** The other {@link #UNSCORABLE} records that are no evidence, because a path is ambiguous. */
   AMBIGUOUS_UNSCORABLE,
   /**
-   * The octets of flows with an ambiguous or untraceable path, by twice the rack switch, plus 1 if
-   * it receives them.
+   * The KiB of flows with an ambiguous or untraceable path, by twice the rack switch, plus 1 if it
+   * receives them.
    */
-  AMBIGUOUS_LOAD_BYTES,
+  AMBIGUOUS_LOAD_KIB,
   /** The sum of the squares of those flows' loads in MiB, with the same index. */
   AMBIGUOUS_SQUARED_LOAD,
   /** An estimate of the {@link #SCORED} records that would be excluded if they had been traced. */
@@ -62,7 +62,13 @@ public enum Statistic {
   /** Outliers that name a member of a bundle, by exporter. */
   REPORTED_MEMBERS,
   /** Traced records that name a cable of a bundle or of a multihomed host, by directed link. */
-  NAMED_CABLE;
+  NAMED_CABLE,
+  /** Like {@link #AMBIGUOUS_SQUARED_LOAD}, for the flows with an unknown host. */
+  OUTSIDE_SQUARED_LOAD,
+  /** The KiB of those flows on host links, by {@link OutsideTraffic#getHostCounterIndex}. */
+  OUTSIDE_HOST_LOAD_KIB,
+  /** The senders behind ports that are no listed uplinks; see {@link PortSenders}. */
+  PORT_SENDERS;
 
   @SuppressWarnings("EnumOrdinal")
   public long getKey(int index) {

@@ -1,6 +1,7 @@
 package io.waveline.detector.shard;
 
 import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.PortSenders;
 import io.waveline.detector.rounds.Statistic;
 import io.waveline.fabric.Topology;
 
@@ -35,6 +36,14 @@ final class AttachmentScan {
     if (reportedLink < 2 * topology.getHostLinkCount() && isLeaf(exporter)) {
       counts.add(Statistic.UNLISTED_HOST_SWITCH.getKey(hostLink), 1);
     }
+  }
+
+  /**
+   * Takes a record of a remote sender that entered the destination's switch by a port that is no
+   * listed link between switches. That is the sender's own link, or an uplink with many senders.
+   */
+  void addRemoteIngress(int exporter, int ifindex, int sourceLink) {
+    PortSenders.addRecord(counts, exporter, ifindex, sourceLink);
   }
 
   /** Returns whether {@code device} has hosts, and no neighbor that has hosts too. */

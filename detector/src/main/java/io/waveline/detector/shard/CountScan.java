@@ -281,7 +281,7 @@ public final class CountScan {
     for (int row = 0; row < rowCount; row++) {
       float bytes = traits.getSummedBytes(row);
       float isSampled = Math.min(1, traits.samplingIntervals[row] - 1);
-      recordIncrements.loads[row] = (long) (traits.loadBytes[row] * 0x1p-10f + 0.5f);
+      recordIncrements.loads[row] = traits.getLoadKibibytes(row);
       recordIncrements.variances[row] = (long) (bytes * bytes * 0x1p-40f * isSampled);
     }
     Arrays.fill(evidenceCounts, 1);

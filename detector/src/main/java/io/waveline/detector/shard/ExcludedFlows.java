@@ -83,19 +83,15 @@ final class ExcludedFlows {
   /** Counts by rack the load of a flow that no link between switches has. */
   void addAmbiguousLoad(int flow) {
     int row = traced.rows[flow];
-    double mebibytes = traits.getSummedBytes(row) * 0x1p-20;
-    // A flow-sampled record stands for several flows, which are hashed independently.
-    int flowCount =
-        traits.hasTrait(row, RecordTraits.PACKET_SAMPLED) ? 1 : traits.samplingIntervals[row];
     for (int direction = 0; direction < 2; direction++) {
       int host = direction == 0 ? traits.sourceHosts[row] : traits.destinationHosts[row];
       int index = 2 * topology.getAttachedSwitch(host) + direction;
       ambiguousLoads.add(
-          Statistic.AMBIGUOUS_LOAD_BYTES.getKey(index),
-          traced.weights[flow] * (long) traits.getSummedBytes(row));
+          Statistic.AMBIGUOUS_LOAD_KIB.getKey(index),
+          traced.weights[flow] * traits.getLoadKibibytes(row));
       ambiguousLoads.add(
           Statistic.AMBIGUOUS_SQUARED_LOAD.getKey(index),
-          traced.weights[flow] * (long) (mebibytes * mebibytes / flowCount));
+          traced.weights[flow] * traits.computeSquaredLoad(row));
     }
   }
 

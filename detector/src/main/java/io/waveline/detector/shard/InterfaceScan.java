@@ -72,6 +72,12 @@ final class InterfaceScan {
         }
       }
     }
+    for (int row = 0; row < chunks.columns.size; row++) {
+      // The sampled rows give an uplink several senders even if one host has all outliers.
+      if (scorer.levels[row] > 0 || chunks.sampledRows.get(row)) {
+        checkRemoteIngress(row, chunks.exporters[row]);
+      }
+    }
     for (int flow = 0; hasOpaqueSwitch && flow < traced.batch.size(); flow++) {
       int row = traced.rows[flow];
       if (chunks.exporters[row] != Topology.NONE) {
@@ -128,6 +134,24 @@ final class InterfaceScan {
     }
   }
 
+  private void checkRemoteIngress(int row, int exporter) {
+    int ifindex = chunks.columns.ingressIfindex[row];
+    if (ifindex != 0
+        && exporter != Topology.NONE
+        && !points.isSourceSwitch(row)
+        && traits.hasTrait(row, RecordTraits.KNOWN_HOSTS)
+        && topology.isAttached(traits.destinationHosts[row], exporter)
+        && findIngressLeader(row, exporter) < 2 * topology.getHostLinkCount()) {
+      attachments.addRemoteIngress(exporter, ifindex, getSourceLink(row));
+    }
+  }
+
+  private int getSourceLink(int row) {
+    return (traits.hasTrait(row, RecordTraits.ACK_ONLY) ? traits.receiverLinks : traits.senderLinks)
+            [row]
+        >> 1;
+  }
+
   private void checkPorts(int flow, int row, int exporter) {
 
     PathColumns paths = traced.batch.getDataPaths();
@@ -151,7 +175,7 @@ final class InterfaceScan {
               exporter,
               egressLink != Topology.NONE || topology.getBundles().hasMultiChassisLag(exporter))]++;
     }
-    int sourceLink = (isAckOnly ? traits.receiverLinks : traits.senderLinks)[row] >> 1;
+    int sourceLink = getSourceLink(row);
     boolean isFromSource =
         ingressLink == 2 * sourceLink
             || (ingressLink != Topology.NONE

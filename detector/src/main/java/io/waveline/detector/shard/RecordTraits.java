@@ -221,6 +221,20 @@ final class RecordTraits {
     return Math.min(MAX_SUMMED_BYTES, loadBytes[row]);
   }
 
+  long getLoadKibibytes(int row) {
+    return (long) (loadBytes[row] * 0x1p-10f + 0.5f);
+  }
+
+  /**
+   * Returns the sum of the squared loads in MiB of the flows that a record stands for. Those of a
+   * flow-sampled record are hashed independently.
+   */
+  long computeSquaredLoad(int row) {
+    int flowCount = hasTrait(row, PACKET_SAMPLED) ? 1 : Math.max(1, samplingIntervals[row]);
+    return (long)
+        (0x1p-40 * loadBytes[row] * Math.min(MAX_SUMMED_BYTES, loadBytes[row] / flowCount));
+  }
+
   private void scaleCumulativeLoads(int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       if ((columns.flags[row] & FlowRecord.CUMULATIVE_COUNTERS) != 0) {

@@ -34,6 +34,7 @@ class SignaturePolicyTest {
   private int samplingInterval = 100;
   private PortState portState = PortState.UNKNOWN;
   private List<Double> discardRates = List.of();
+  private boolean hasSubmillisecondDurations;
   private boolean hasRisenLoad;
   private boolean hasFlowSurge;
   private double affectedShare = 1;
@@ -461,18 +462,24 @@ class SignaturePolicyTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W69", message = "alarm for a slow stack")
   void raisesNoAlarmForTheDelayOfAHostsStackWithoutPortCounters() {
     raisesNoAlarmForADelayThatTheHostsStackCanAdd(PortState.UNKNOWN);
   }
 
   @Test
-  @ExpectedFailure(bug = "W69", message = "alarm for a slow stack")
   void raisesNoAlarmForTheDelayOfAHostsStackInAnUnsampledExport() {
     isHostLink = true;
     samplingInterval = 1;
     delayMs = 0.55;
     assertThat(findAlarmWindow()).as("alarm for a slow stack").isEmpty();
+  }
+
+  /** These are the records of {@code MildHostLinkFaultTest}, with a shorter delay. */
+  @Test
+  @ExpectedFailure(bug = "W69", message = "alarm for a slow stack")
+  void raisesNoAlarmForTheDelayOfAHostsStackWithMicrosecondTimestamps() {
+    hasSubmillisecondDurations = true;
+    raisesNoAlarmForTheDelayOfAHostsStackInAnUnsampledExport();
   }
 
   private void setHostLoss() {
@@ -511,6 +518,7 @@ class SignaturePolicyTest {
         ONSET_MS,
         canAlarm,
         isHostLink,
+        /* isIsolatedHostCable= */ false,
         source,
         measuredLossRate,
         symptom,
@@ -522,10 +530,12 @@ class SignaturePolicyTest {
             portState,
             discardRates,
             hasRisenLoad,
-            hasFlowSurge),
+            hasFlowSurge,
+            /* hasUnconfirmedPeak= */ false),
         new FaultEvidence.Flows(
             500,
             /* isPacketSampled= */ false,
+            hasSubmillisecondDurations,
             new FaultEvidence.Impairment(
                 faultEvidence,
                 affectedShare,

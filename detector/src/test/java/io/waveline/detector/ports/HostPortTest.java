@@ -56,7 +56,13 @@ class HostPortTest {
       long fromS, long toS, int inputCount, int outputCount, int discardCount) {
     PortReading first = createReading(fromS, 7, 7, 0);
     return new TrackedPort(
-        first, first, createReading(toS, 7 + inputCount, 7 + outputCount, discardCount), 0, 0, 0);
+        first,
+        first,
+        createReading(toS, 7 + inputCount, 7 + outputCount, discardCount),
+        0,
+        0,
+        0,
+        0);
   }
 
   private static PortReading createReading(

@@ -133,6 +133,21 @@ class PlannedWorkTest {
   }
 
   @Test
+  void powerCycleAsShortAsThePausesOfAHostRaisesNoAlarm() throws IOException {
+    SimulatedFabric fabric =
+        new SimulatedFabric(directory, "planes: 4", FLOW_SAMPLING + ", port_counters: true");
+    for (String link : List.of("L16", "L30", "L45", "L73")) {
+      fabric.addEvent(link, 60, 170, "repeated_pauses, pause_s: 9, gap_s: 11");
+      fabric.addEvent(
+          link, 120, 134, "host_power_off, detection_s: 60, residual_share: 0.1, boot_s: 1");
+    }
+
+    assertThat(fabric.analyzeRun(170, 1))
+        .anyMatch(change -> change.startsWith("host_or_link"))
+        .noneMatch(change -> change.startsWith("alarm"));
+  }
+
+  @Test
   void consecutiveMaintenancePeriodsBehindOpaqueHashesHideNoOtherFault() throws IOException {
     SimulatedFabric fabric =
         new SimulatedFabric(

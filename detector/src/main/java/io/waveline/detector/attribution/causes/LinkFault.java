@@ -66,6 +66,11 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
     return flows.listFlows().stream().anyMatch(flow -> !flow.hasCoarseDuration());
   }
 
+  /** Returns the resolution of the most precise timestamps, or 0 without flows. */
+  public double findResolutionMs() {
+    return flows.listFlows().stream().mapToDouble(LinkFlow::resolutionMs).min().orElse(0);
+  }
+
   boolean isSampledAfter(long timeMs) {
     return flows.listFlows().stream().allMatch(flow -> flow.getEndMs() > timeMs);
   }

@@ -11,7 +11,6 @@ import io.waveline.detector.attribution.model.Impairment;
 import io.waveline.detector.attribution.model.Mechanism;
 import io.waveline.detector.attribution.model.Parameter;
 import io.waveline.detector.attribution.model.Scope;
-import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.window.verdict.Symptom;
 import java.util.Optional;
 
@@ -64,8 +63,6 @@ public final class NetworkStack implements Cause {
   public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
     Impairment impairment = fault.fit().impairment();
     FlowSelection flows = fault.flows();
-    double resolutionMs =
-        flows.listFlows().stream().mapToDouble(LinkFlow::resolutionMs).min().orElse(0);
     // A host whose traffic is new has no baseline that shows its stack to have been faster.
     boolean isNewTraffic =
         input.load().directions().stream().anyMatch(AttributionInput.Direction::hasArrivalSurge);
@@ -73,7 +70,9 @@ public final class NetworkStack implements Cause {
         fault.getSymptom() == Symptom.LATENCY
             && impairment.getValue(DELAY_MS)
                 <= MAX_INTERRUPT_DELAY_MS
-                    + (isNewTraffic ? MAX_FIT_ERROR_MS : Math.min(MAX_FIT_ERROR_MS, resolutionMs));
+                    + (isNewTraffic
+                        ? MAX_FIT_ERROR_MS
+                        : Math.min(MAX_FIT_ERROR_MS, fault.findResolutionMs()));
     if (!input.isHostLink() || !(isBrief || isReceiveQueue(impairment))) {
       return Optional.empty();
     }

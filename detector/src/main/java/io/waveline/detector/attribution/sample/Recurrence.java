@@ -2,10 +2,13 @@ package io.waveline.detector.attribution.sample;
 
 import io.waveline.detector.scoring.FastLog;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * The evidence, in nats, that a link's traffic stops again and again. The likelihood of the flows'
@@ -40,13 +43,7 @@ public record Recurrence(double stallEvidence, double silenceEvidence) {
    * long as another gap. A much longer gap is a separate event, such as a power cycle.
    */
   public static boolean isInRecurringGap(List<LinkFlow> flows, long timeMs) {
-    long[] startsMs =
-        flows.stream()
-            .filter(flow -> !Stalls.isContinued(flow) && !Stalls.isStalled(flow))
-            .filter(flow -> Stalls.isStartedWithHost(flow) || Stalls.isAcknowledged(flow))
-            .mapToLong(LinkFlow::startMs)
-            .sorted()
-            .toArray();
+    long[] startsMs = listSuccessfulStartsMs(flows);
     long gapMs = Long.MAX_VALUE;
     long maxOtherGapMs = 0;
     for (int index = 1; index < startsMs.length; index++) {
@@ -58,6 +55,24 @@ public record Recurrence(double stallEvidence, double silenceEvidence) {
       }
     }
     return gapMs <= MAX_GAP_RATIO * maxOtherGapMs;
+  }
+
+  /** Returns whether several successful {@code flows} began between two of {@code timesMs}. */
+  public static boolean areInSeparateGaps(List<LinkFlow> flows, LongStream timesMs) {
+    LongSummaryStatistics span = timesMs.summaryStatistics();
+    return Arrays.stream(listSuccessfulStartsMs(flows))
+            .filter(startMs -> span.getMin() < startMs && startMs < span.getMax())
+            .count()
+        > STRAY_FLOW_COUNT;
+  }
+
+  private static long[] listSuccessfulStartsMs(List<LinkFlow> flows) {
+    return flows.stream()
+        .filter(flow -> !Stalls.isContinued(flow) && !Stalls.isStalled(flow))
+        .filter(flow -> Stalls.isStartedWithHost(flow) || Stalls.isAcknowledged(flow))
+        .mapToLong(LinkFlow::startMs)
+        .sorted()
+        .toArray();
   }
 
   /** Returns the evidence that a cause shares which stalls flows while the host keeps answering. */
