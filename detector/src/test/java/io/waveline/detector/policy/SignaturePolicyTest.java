@@ -479,7 +479,10 @@ class SignaturePolicyTest {
   @ExpectedFailure(bug = "W69", message = "alarm for a slow stack")
   void raisesNoAlarmForTheDelayOfAHostsStackWithMicrosecondTimestamps() {
     hasSubmillisecondDurations = true;
-    raisesNoAlarmForTheDelayOfAHostsStackInAnUnsampledExport();
+    isHostLink = true;
+    samplingInterval = 1;
+    delayMs = 0.3;
+    assertThat(findAlarmWindow()).as("alarm for a slow stack").isEmpty();
   }
 
   private void setHostLoss() {
