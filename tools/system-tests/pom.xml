@@ -43,6 +43,13 @@
     </dependency>
     <dependency>
       <groupId>io.waveline</groupId>
+      <artifactId>waveline-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.waveline</groupId>
       <artifactId>waveline-server</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

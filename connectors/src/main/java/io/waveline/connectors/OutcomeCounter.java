@@ -27,7 +27,7 @@ public class OutcomeCounter implements SenderListener {
    */
   public static void collectMetrics(Metrics metrics, String name, OutcomeCounts counts) {
     Map<String, OutcomeCounts.Count> statuses = new TreeMap<>(counts.getSnapshot());
-    List.of("acked", "late", "expired", "clock_offset", "malformed", "refused")
+    List.of("acked", "late", "skipped", "expired", "clock_offset", "malformed", "refused")
         .forEach(status -> statuses.putIfAbsent(status, OutcomeCounts.Count.ZERO));
     statuses.forEach(
         (status, count) ->

@@ -117,6 +117,8 @@ public sealed interface Frame {
    * @param liveWatermarkMs the time up to which a live sender has its input, delivered or not. The
    *     cluster may skip earlier windows. {@link #NO_TIME} from a sender that is not live, whose
    *     messages are never skipped
+   * @param hasExtendedTimeouts whether the input is a queue that can lag, so that windows wait
+   *     longer for this sender
    */
   record Heartbeat(
       long senderId,
@@ -126,7 +128,8 @@ public sealed interface Frame {
       SenderState state,
       List<Integer> unreachableNodeIndexes,
       int nearestNodeIndex,
-      long liveWatermarkMs)
+      long liveWatermarkMs,
+      boolean hasExtendedTimeouts)
       implements Frame {
     public Heartbeat(
         long senderId,
@@ -143,7 +146,8 @@ public sealed interface Frame {
           state,
           unreachableNodeIndexes,
           NO_NODE,
-          NO_TIME);
+          NO_TIME,
+          /* hasExtendedTimeouts= */ false);
     }
   }
 

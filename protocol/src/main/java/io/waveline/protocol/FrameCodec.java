@@ -30,6 +30,8 @@ import java.util.function.Supplier;
 public final class FrameCodec {
   public static final int VERSION = 1;
 
+  private static final int EXTENDED_TIMEOUTS_FLAG = 1;
+
   private static final int PING = 1;
   private static final int PLACEMENT_REQUEST = 2;
   private static final int BATCH = 3;
@@ -109,7 +111,8 @@ public final class FrameCodec {
               decodeEnum(SenderState.values(), reader.readByte()),
               reader.readList(BinaryReader::readInt),
               reader.getRemaining() == 0 ? Frame.NO_NODE : reader.readInt(),
-              readLiveWatermarkMs(reader));
+              readLiveWatermarkMs(reader),
+              reader.getRemaining() > 0 && (reader.readByte() & EXTENDED_TIMEOUTS_FLAG) != 0);
       case ROUTES, REGIONAL_ROUTES ->
           new Routes(
               reader.readLong(),
@@ -228,13 +231,16 @@ public final class FrameCodec {
             .writeByte(encodeEnum(heartbeat.state()))
             .writeList(
                 heartbeat.unreachableNodeIndexes(), (index, writer) -> writer.writeInt(index));
-        if (heartbeat.liveWatermarkMs() != Frame.NO_TIME) {
+        if (heartbeat.liveWatermarkMs() != Frame.NO_TIME || heartbeat.hasExtendedTimeouts()) {
           header
               .writeInt(heartbeat.nearestNodeIndex())
               .writeLong(Frame.NO_TIME)
               .writeLong(heartbeat.liveWatermarkMs());
         } else if (heartbeat.nearestNodeIndex() != Frame.NO_NODE) {
           header.writeInt(heartbeat.nearestNodeIndex());
+        }
+        if (heartbeat.hasExtendedTimeouts()) {
+          header.writeByte(EXTENDED_TIMEOUTS_FLAG);
         }
       }
       case Routes routes -> {
@@ -277,11 +283,8 @@ public final class FrameCodec {
 
   /** The field follows 8 reserved bytes, in which earlier senders state an export time. */
   private static long readLiveWatermarkMs(BinaryReader reader) {
-    if (reader.getRemaining() <= Long.BYTES) {
-      return Frame.NO_TIME;
-    }
-    reader.skipBytes(Long.BYTES);
-    return reader.readLong();
+    reader.skipBytes(Math.min(Long.BYTES, reader.getRemaining()));
+    return reader.getRemaining() == 0 ? Frame.NO_TIME : reader.readLong();
   }
 
   private static Frame.Exporters readExporters(BinaryReader reader) {

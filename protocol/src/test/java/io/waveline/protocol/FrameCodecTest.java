@@ -53,7 +53,8 @@ class FrameCodecTest {
             new Frame.Heartbeat(7, 1, Frame.NO_TIME, 7, Frame.SenderState.DRAINED, List.of(3)),
             "0104" + SEVEN + ONE + "0000000000000080" + SEVEN + "010103000000"),
         arguments(
-            new Frame.Heartbeat(7, 1, 0, 7, Frame.SenderState.ACTIVE, List.of(), 2, Frame.NO_TIME),
+            new Frame.Heartbeat(
+                7, 1, 0, 7, Frame.SenderState.ACTIVE, List.of(), 2, Frame.NO_TIME, false),
             "0104" + SEVEN + ONE + "0000000000000000" + SEVEN + "000002000000"),
         arguments(
             new Frame.Routes(1, List.of(), Frame.RouteEncoding.JSON_LINES, new byte[] {9}),
@@ -62,8 +63,20 @@ class FrameCodecTest {
             new Frame.Routes(1, List.of("a"), Frame.RouteEncoding.JSON_LINES, new byte[] {9}),
             "0106" + ONE + "0101610009"),
         arguments(
-            new Frame.Heartbeat(7, 1, 7, 1, Frame.SenderState.ACTIVE, List.of(), Frame.NO_NODE, 7),
+            new Frame.Heartbeat(
+                7, 1, 7, 1, Frame.SenderState.ACTIVE, List.of(), Frame.NO_NODE, 7, false),
             "0104" + SEVEN + ONE + SEVEN + ONE + "0000ffffffff0000000000000080" + SEVEN),
+        arguments(
+            new Frame.Heartbeat(
+                7, 1, 7, 1, Frame.SenderState.ACTIVE, List.of(), 2, Frame.NO_TIME, true),
+            "0104"
+                + SEVEN
+                + ONE
+                + SEVEN
+                + ONE
+                + "000002000000"
+                + "0000000000000080".repeat(2)
+                + "01"),
         arguments(
             new Frame.Status(1, 7, 7, 1, List.of(new SkippedSpan(1, 7))),
             "0141" + ONE + SEVEN + SEVEN + ONE + "01" + ONE + SEVEN),
@@ -101,7 +114,8 @@ class FrameCodecTest {
     String heartbeat = "0104" + SEVEN + ONE + SEVEN + SEVEN + "000002000000";
     assertThat(FrameCodec.decode(HexFormat.of().parseHex(heartbeat + SEVEN)))
         .isEqualTo(
-            new Frame.Heartbeat(7, 1, 7, 7, Frame.SenderState.ACTIVE, List.of(), 2, Frame.NO_TIME));
+            new Frame.Heartbeat(
+                7, 1, 7, 7, Frame.SenderState.ACTIVE, List.of(), 2, Frame.NO_TIME, false));
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.waveline.cluster.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.protocol.Frame;
 import java.util.ArrayList;
 import java.util.List;
@@ -168,16 +167,12 @@ class SenderTimeoutTest {
     assertExpiryDuringBackToBackRestarts(1, /* downtimeMs= */ 500);
   }
 
-  /** The Kafka connector is such a sender: it is not live, and its watermark follows its topic. */
+  /** The Kafka connector is such a sender: its watermark follows its topic. */
   @Test
-  @ExpectedFailure(bug = "known-9", message = "outcomes of the lagging sender")
   void countsTheBacklogOfAConnectedSenderThatLagsByThirtySeconds() {
     PipelineCluster cluster = new PipelineCluster(3);
     TestSender relay = cluster.startSender("relay", 0, 32);
-    TestSender connector = cluster.startSender("connector", 32, 64);
-    connector.sendWindows(0, 1);
-    relay.sendWindows(0, 1);
-    cluster.waitUntil(connector::isResolved);
+    TestSender connector = startConnector(cluster, relay);
 
     for (int window = 1; window < 7; window++) {
       relay.sendWindows(window, window + 1);
@@ -189,6 +184,69 @@ class SenderTimeoutTest {
     assertThat(connector.getOutcomeCounts())
         .as("outcomes of the lagging sender")
         .isEqualTo(Map.of(Frame.Outcome.ACKED, 7 * 32));
+  }
+
+  @Test
+  void countsAllRecordsOfASenderWithExtendedTimeoutsThatStaysThirtySecondsBehind() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender relay = cluster.startSender("relay", 0, 32);
+    TestSender connector = startConnector(cluster, relay);
+
+    for (int window = 1; window < 46; window++) {
+      relay.sendWindows(window, window + 1);
+      if (window > 6) {
+        connector.sendWindows(window - 6, window - 5);
+      }
+      cluster.simulation.runFor(5_000);
+    }
+
+    assertThat(connector.getOutcomeCounts()).isEqualTo(Map.of(Frame.Outcome.ACKED, 40 * 32));
+  }
+
+  @Test
+  void countsTheBacklogOfASenderWithExtendedTimeoutsThatRestartsAfterThirtySeconds() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender relay = cluster.startSender("relay", 0, 32);
+    TestSender connector = startConnector(cluster, relay);
+    cluster.simulation.getMachine("connector").kill();
+    relay.sendWindows(1, 7);
+    cluster.simulation.runFor(30_000);
+
+    TestSender successor = cluster.startSender("connector", 32, 64);
+    successor.sender.extendTimeouts();
+    successor.sender.replaceSender(connector.sender.getSenderId());
+    successor.sender.advanceWatermark(Frame.NO_TIME);
+    cluster.simulation.runFor(12_000);
+    successor.sendWindows(1, 7);
+    cluster.waitUntil(successor::isResolved);
+
+    assertThat(successor.getOutcomeCounts()).isEqualTo(Map.of(Frame.Outcome.ACKED, 6 * 32));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void publishesWithinFiftySecondsWithoutASenderWithExtendedTimeouts(boolean isDead) {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender relay = cluster.startSender("relay", 0, 32);
+    startConnector(cluster, relay);
+    if (isDead) {
+      cluster.simulation.getMachine("connector").kill();
+    }
+
+    relay.sendWindows(1, 3);
+    cluster.simulation.runFor(50_000);
+
+    assertThat(relay.getOutcomeCounts()).isEqualTo(Map.of(Frame.Outcome.ACKED, 3 * 32));
+  }
+
+  /** Returns a sender with extended timeouts, after it and {@code relay} have sent window 0. */
+  private static TestSender startConnector(PipelineCluster cluster, TestSender relay) {
+    TestSender connector = cluster.startSender("connector", 32, 64);
+    connector.sender.extendTimeouts();
+    connector.sendWindows(0, 1);
+    relay.sendWindows(0, 1);
+    cluster.waitUntil(connector::isResolved);
+    return connector;
   }
 
   private static void assertExpiryDuringBackToBackRestarts(int seed, long downtimeMs) {

@@ -4,6 +4,7 @@ import io.waveline.common.Windows;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.admission.Refusal;
+import io.waveline.protocol.Frame;
 import io.waveline.protocol.sender.OutcomeCounts;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -38,10 +40,12 @@ final class ActiveSession {
   private final GroupProgress progress;
   private final DatagramForwarder forwarder;
   private final OutcomeCounts counts;
-  private final PartitionMerger merger;
-  private final PartitionProber prober;
+  private final TopicHead head;
+  private final BacklogSeeker seeker;
   private final String topicId;
   private final List<PendingPoint> pendingPoints = new ArrayList<>();
+  private PartitionMerger merger;
+  private PartitionProber prober;
   private PendingPoint latestPoint;
   private long lastActiveMs = getMonotonicMs();
   private long nextProbeMs = lastActiveMs;
@@ -52,6 +56,7 @@ final class ActiveSession {
   ActiveSession(
       KafkaConfig config,
       KafkaConsumer<?, ?> consumer,
+      Admin admin,
       GroupProgress progress,
       ResumePoint start,
       DatagramForwarder forwarder,
@@ -61,10 +66,10 @@ final class ActiveSession {
     this.forwarder = forwarder;
     this.counts = counts;
     settings = config.resolveAdmissionSettings();
-    merger =
-        new PartitionMerger(
-            start.offsets(), start.releasedUs(), settings, PartitionMerger.MAX_BUFFERED_BYTES);
-    prober = new PartitionProber(consumer, merger);
+    head = new TopicHead(admin, consumer.assignment(), settings);
+    forwarder.setLiveWatermarkSource(head::pollLiveWatermarkMs);
+    seeker = new BacklogSeeker(consumer);
+    startMerger(start.offsets(), start.releasedUs());
     topicId = start.topicId();
     latestPoint = createPoint(start.offsets());
     progress.storePoint(latestPoint.point());
@@ -99,7 +104,40 @@ final class ActiveSession {
     consumer.resume(partitionsByFullness.get(false));
   }
 
+  private void startMerger(Map<Integer, Long> offsets, long releasedUs) {
+    merger = new PartitionMerger(offsets, releasedUs, settings, PartitionMerger.MAX_BUFFERED_BYTES);
+    prober = new PartitionProber(consumer, merger);
+  }
+
+  private void seekPastClosedWindows(long nowMs) {
+    long closedBeforeMs = forwarder.getClosedBeforeMs();
+    if (head.isLive() && closedBeforeMs != Frame.NO_TIME) {
+      // An export time can be ahead of the capture time, which is rounded down to a second.
+      long targetMs = closedBeforeMs - settings.allowedClockOffsetMs() - 1_000;
+      seeker.seekIfDue(merger, targetMs, nowMs).ifPresent(this::continueAtOffsets);
+    }
+  }
+
+  private void continueAtOffsets(Map<Integer, Long> offsets) {
+    Map<Integer, Long> previousOffsets = merger.getReleasedOffsets();
+    LOGGER.warn(
+        "skipped from the offsets {} to {}, because their windows are published or skipped",
+        previousOffsets,
+        offsets);
+    counts.add(
+        OutcomeCounts.getStatus(Frame.Outcome.SKIPPED),
+        sumOffsets(offsets) - sumOffsets(previousOffsets),
+        0);
+    forwarder.restartAdmission();
+    startMerger(offsets, merger.getReleasedUs());
+  }
+
+  private static long sumOffsets(Map<Integer, Long> offsets) {
+    return offsets.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   private void runPeriodicWork(long probeTimeMs) {
+    seekPastClosedWindows(probeTimeMs);
     if (!merger.isIdle()) {
       lastActiveMs = probeTimeMs;
     } else if (probeTimeMs - lastActiveMs
@@ -159,6 +197,7 @@ final class ActiveSession {
       Datagram datagram =
           RawFlows.decodeDatagram(Objects.requireNonNullElseGet(record.value(), () -> new byte[0]));
       if (datagram.captureTimeUs <= maxTimeUs) {
+        head.recordTimes(record.timestamp(), datagram.captureTimeUs / 1000);
         return datagram;
       }
       refuseRecord(

@@ -12,6 +12,7 @@ import io.waveline.flow.admission.AdmissionSink;
 import io.waveline.flow.admission.ProblemSummary;
 import io.waveline.flow.admission.Refusal;
 import io.waveline.protocol.Frame;
+import io.waveline.protocol.SkippedSpan;
 import io.waveline.protocol.client.ClusterClient;
 import io.waveline.protocol.sender.BlockingSender;
 import io.waveline.protocol.sender.OutcomeCounts;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,13 +37,14 @@ final class DatagramForwarder implements AutoCloseable {
 
   private final EventLoop loop;
   private final AdmissionSettings settings;
-  private final Admission admission;
   private final BlockingSender sender;
   private final SeedRefresher seedRefresher;
   private final OutcomeCounts counts;
+  private Admission admission;
   private ProblemSummary problems = new ProblemSummary();
   private volatile AcceptedExporters exporters;
   private volatile boolean hasExporterList;
+  private volatile long closedBeforeMs = Frame.NO_TIME;
   private long latestCaptureMs;
   private long latestExportMs;
   private boolean isFlushed;
@@ -58,10 +61,7 @@ final class DatagramForwarder implements AutoCloseable {
     this.counts = counts;
     exporters = start.exporters();
     loop = runtime.getLoop();
-    admission = new Admission(settings, new MessageFilter());
-    if (start.templates().length > 0) {
-      admission.restoreTemplates(start.templates());
-    }
+    admission = createAdmission(start.templates());
     sender =
         new BlockingSender(
             loop,
@@ -72,12 +72,37 @@ final class DatagramForwarder implements AutoCloseable {
     loop.execute(
         () -> {
           sender.getSender().subscribeToExporters();
+          sender.getSender().extendTimeouts();
           if (start.senderId() != 0) {
             sender.getSender().replaceSender(start.senderId());
           }
           sender.getSender().advanceWatermark(Frame.NO_TIME);
         });
     seedRefresher = SeedRefresher.watchCommits(client, loop, sender.getSender());
+  }
+
+  /** See {@link io.waveline.protocol.sender.Sender#setLiveWatermarkSource}. */
+  void setLiveWatermarkSource(LongSupplier source) {
+    loop.execute(() -> sender.getSender().setLiveWatermarkSource(source));
+  }
+
+  /** Returns the time before which all windows are published or skipped, or {@code NO_TIME}. */
+  long getClosedBeforeMs() {
+    return closedBeforeMs;
+  }
+
+  /** Call it after omitting datagrams, which may have changed templates. */
+  void restartAdmission() {
+    admission.finish();
+    admission = createAdmission(admission.saveTemplates());
+  }
+
+  private Admission createAdmission(byte[] templates) {
+    Admission created = new Admission(settings, new MessageFilter());
+    if (templates.length > 0) {
+      created.restoreTemplates(templates);
+    }
+    return created;
   }
 
   /** Returns whether the cluster has listed its switches, which must precede the first datagram. */
@@ -179,12 +204,24 @@ final class DatagramForwarder implements AutoCloseable {
     public void onHistory(long historyId) {
       AcceptedExporters previous = exporters;
       exporters = previous.applyHistory(historyId, System.currentTimeMillis());
+      closedBeforeMs = Frame.NO_TIME;
+    }
+
+    @Override
+    public void onSkippedSpan(SkippedSpan span) {
+      closeWindowsBefore(span.endMs());
     }
 
     @Override
     public void onCommitted(long committedMs) {
       AcceptedExporters previous = exporters;
       exporters = previous.applyCommit(committedMs);
+      closeWindowsBefore(committedMs);
+    }
+
+    private void closeWindowsBefore(long timeMs) {
+      long previousMs = closedBeforeMs;
+      closedBeforeMs = Math.max(previousMs, timeMs);
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -82,10 +83,13 @@ public final class KafkaConnector implements Closeable {
         SystemRuntime runtime = new SystemRuntime("kafka", 1, client.getCredentials());
         StateTopic stateTopic = new StateTopic(config.resolveGroupId() + "-state", properties)) {
       KafkaConsumer<byte[], byte[]> consumer = createConsumer(properties);
+      Admin admin = Admin.create(properties);
       try {
-        consumeTopic(consumer, new GroupProgress(config, consumer, stateTopic), client, runtime);
+        consumeTopic(
+            consumer, admin, new GroupProgress(config, consumer, stateTopic), client, runtime);
       } finally {
         endSession();
+        admin.close(Duration.ZERO);
         consumer.close(CloseOptions.timeout(CLOSE_TIMEOUT));
       }
     } catch (CancellationException _) {
@@ -133,6 +137,7 @@ public final class KafkaConnector implements Closeable {
 
   private void consumeTopic(
       KafkaConsumer<byte[], byte[]> consumer,
+      Admin admin,
       GroupProgress progress,
       ClusterClient client,
       SystemRuntime runtime)
@@ -154,7 +159,7 @@ public final class KafkaConnector implements Closeable {
               new DatagramForwarder(
                   runtime, client, config.resolveAdmissionSettings(), start, counts);
           forwarder = started;
-          session = new ActiveSession(config, consumer, progress, start, started, counts);
+          session = new ActiveSession(config, consumer, admin, progress, start, started, counts);
           LOGGER.info("forwarding topic {} from the offsets {}", config.topic(), start.offsets());
         }
       } catch (RetriableException | ClusterClient.UnavailableException failure) {

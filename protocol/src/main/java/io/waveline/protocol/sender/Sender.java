@@ -73,6 +73,7 @@ public final class Sender {
   private boolean hasFlowInput;
   private boolean isInputIdle;
   private boolean isInputOptional;
+  private boolean hasExtendedTimeouts;
   private boolean closed;
 
   /**
@@ -164,6 +165,11 @@ public final class Sender {
     isInputOptional = true;
   }
 
+  /** Asks the cluster to wait longer for this sender, whose input is a queue that can lag. */
+  public void extendTimeouts() {
+    hasExtendedTimeouts = true;
+  }
+
   /** Sends the added messages without waiting for the watermark. */
   public void flushMessages() {
     builder.flushAll();
@@ -194,7 +200,8 @@ public final class Sender {
    * time. Their messages get {@link Frame.Outcome#SKIPPED}.
    *
    * @param source returns the time up to which the input exists, including the part that waits for
-   *     this sender's capacity. It is called on the event loop
+   *     this sender's capacity, or {@link Frame#NO_TIME} while the input is not known to be live.
+   *     It is called on the event loop
    */
   public void setLiveWatermarkSource(LongSupplier source) {
     liveWatermarkSource = source;
@@ -402,7 +409,8 @@ public final class Sender {
               state,
               findUnreachableOwners(current),
               siteLocator.findNearestIndex(current.getNodes()),
-              liveWatermarkSource == null ? NO_TIME : liveWatermarkSource.getAsLong());
+              liveWatermarkSource == null ? NO_TIME : liveWatermarkSource.getAsLong(),
+              hasExtendedTimeouts);
       target.send(lastHeartbeat);
       if (remainingPredecessorHeartbeatCount > 0 && target.getEndpoint().equals(localizer)) {
         remainingPredecessorHeartbeatCount--;

@@ -55,6 +55,7 @@ public final class ModelCluster {
   public long heartbeatCount;
 
   public boolean isLookupFailing;
+  public volatile boolean hasExporterList;
   public BooleanSupplier retryCondition = () -> false;
 
   private final Map<Connection, Endpoint> nodeByConnection = new LinkedHashMap<>();
@@ -288,6 +289,7 @@ public final class ModelCluster {
             case Frame.PlacementRequest _ -> new Frame.PlacementReply(placement);
             case Frame.Batch batch -> acceptBatch(connection, batch);
             case Frame.Routes routes -> appendRoutes(routes);
+            case Frame.ExportersRequest _ when hasExporterList -> new Frame.Exporters(1, Map.of());
             default -> getStatus();
           });
       commitWindows();

@@ -23,7 +23,7 @@ public final class MovedCluster implements AutoCloseable {
   private final Socket formerNode = new Socket();
 
   public MovedCluster() throws IOException {
-    client = ClusterClient.open("http://127.0.0.1:" + api.getAddress().getPort(), null);
+    client = ClusterClient.open(getUrl(), null);
     formerNode.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     int newPort =
         runtime.call(
@@ -45,6 +45,10 @@ public final class MovedCluster implements AutoCloseable {
           }
         });
     api.start();
+  }
+
+  public String getUrl() {
+    return "http://127.0.0.1:" + api.getAddress().getPort();
   }
 
   @Override

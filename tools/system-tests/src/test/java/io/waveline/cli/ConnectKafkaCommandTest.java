@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.CodedOutputStream;
 import io.waveline.common.Json;
 import io.waveline.flow.Datagram;
+import io.waveline.protocol.Frame;
 import io.waveline.protocol.client.ClusterClient;
+import io.waveline.protocol.client.MovedCluster;
 import io.waveline.window.verdict.AlarmEvent;
 import io.waveline.window.verdict.WindowLine;
 import java.io.ByteArrayOutputStream;
@@ -166,6 +168,58 @@ class ConnectKafkaCommandTest {
         admin.deleteTopics(List.of(TOPIC)).all().get();
       }
     }
+  }
+
+  @Test
+  void statesALiveWatermarkOnlyOnceTheTopicHasRecentAndTimelyRecords() throws Exception {
+    try (KafkaBroker broker = new KafkaBroker(directory);
+        MovedCluster cluster = new MovedCluster();
+        Admin admin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()));
+        KafkaProducer<byte[], byte[]> producer =
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", broker.getAddress()),
+                new ByteArraySerializer(),
+                new ByteArraySerializer())) {
+      admin.createTopics(List.of(new NewTopic(TOPIC, PARTITION_COUNT, (short) 1))).all().get();
+      cluster.model.hasExporterList = true;
+      // Only the first answer lists a closed port.
+      cluster.client.discoverSeeds();
+      startConnector(
+          Files.writeString(
+              directory.resolve("kafka.yaml"),
+              "{cluster: '%s', bootstrap_servers: '%s', topic: %s, start: earliest, max_delay_ms: 1000}"
+                  .formatted(cluster.getUrl(), broker.getAddress(), TOPIC)));
+      Datagram datagram = new Datagram().setPayload(new byte[] {0}, 0, 1);
+      Frame.Heartbeat heartbeat = null;
+
+      datagram.captureTimeUs = 1000 * (System.currentTimeMillis() - 3_600_000);
+      while (heartbeat == null || heartbeat.watermarkMs() == Frame.NO_TIME) {
+        heartbeat = produceAndGetHeartbeat(producer, datagram, cluster);
+      }
+      for (int index = 0; index < 10; index++) {
+        heartbeat = produceAndGetHeartbeat(producer, datagram, cluster);
+        assertThat(heartbeat.hasExtendedTimeouts()).as("extended timeouts").isTrue();
+        assertThat(heartbeat.liveWatermarkMs()).as("recorded data").isEqualTo(Frame.NO_TIME);
+      }
+
+      long startMs = System.currentTimeMillis();
+      while (heartbeat.liveWatermarkMs() == Frame.NO_TIME) {
+        datagram.captureTimeUs = 1000 * System.currentTimeMillis();
+        heartbeat = produceAndGetHeartbeat(producer, datagram, cluster);
+      }
+      assertThat(heartbeat.liveWatermarkMs())
+          .isBetween(startMs - 9_000, System.currentTimeMillis() - 9_000);
+    }
+  }
+
+  /** Returns the connector's latest heartbeat, or null before its first. */
+  private Frame.Heartbeat produceAndGetHeartbeat(
+      KafkaProducer<byte[], byte[]> producer, Datagram datagram, MovedCluster cluster)
+      throws Exception {
+    assertThat(connectors.getLast().isAlive()).isTrue();
+    produceDatagrams(producer, List.of(datagram).iterator(), 1);
+    Thread.sleep(200);
+    return cluster.runtime.call(cluster.model::listHeartbeats).stream().findFirst().orElse(null);
   }
 
   private static int countMembers(Admin admin) throws Exception {

@@ -36,6 +36,12 @@ public final class SenderTracker {
    */
   public static final long STALL_TIMEOUT_MS = 12_000;
 
+  /**
+   * The timers of a sender with extended timeouts run this many times slower. The longest wait and
+   * a fault's windows still take well under the 120 s for naming it.
+   */
+  public static final int EXTENDED_TIMEOUT_FACTOR = 4;
+
   /** Routes that have not advanced for this long have stopped, and are not merely delayed. */
   private static final long ROUTE_SILENCE_MS = 6_000;
 
@@ -56,6 +62,7 @@ public final class SenderTracker {
     boolean isIdle;
     boolean expired;
     boolean left;
+    int timeoutFactor = 1;
     long silenceMs;
     long usedGraceMs;
     long stallMs;
@@ -164,8 +171,10 @@ public final class SenderTracker {
    */
   boolean acceptHeartbeat(Heartbeat heartbeat, long openWindowMs) {
     String id = Long.toHexString(heartbeat.senderId());
+    int timeoutFactor = heartbeat.hasExtendedTimeouts() ? EXTENDED_TIMEOUT_FACTOR : 1;
     boolean wasRegistered = senders.containsKey(id) && senders.get(id).isRegistered();
-    Sender sender = senders.computeIfAbsent(id, _ -> createSender(openWindowMs));
+    Sender sender = senders.computeIfAbsent(id, _ -> createSender(openWindowMs, timeoutFactor));
+    sender.timeoutFactor = timeoutFactor;
     sender.silenceMs = 0;
     sender.usedGraceMs = 0;
     sender.left |= heartbeat.state() == SenderState.LEAVING;
@@ -176,10 +185,10 @@ public final class SenderTracker {
   }
 
   /** A process that keeps restarting gets a new id each time, but no new timeout. */
-  private Sender createSender(long openWindowMs) {
+  private Sender createSender(long openWindowMs, int timeoutFactor) {
     Sender sender = new Sender();
     if (stalledEndMs > openWindowMs) {
-      sender.stallMs = Math.min(windowStallMs, STALL_TIMEOUT_MS - LIVE_TIMEOUT_MS);
+      sender.stallMs = Math.min(windowStallMs / timeoutFactor, STALL_TIMEOUT_MS - LIVE_TIMEOUT_MS);
     }
     return sender;
   }
@@ -226,11 +235,12 @@ public final class SenderTracker {
         sender.lowestLagMs == Long.MAX_VALUE
             ? 0
             : Math.max(0, sender.lowestLagMs - (ageMs - sender.watermarkMs));
-    return isFarBehind(sender) ? advanceMs / 2 + CATCH_UP_CREDIT_FACTOR * gainMs : advanceMs;
+    return (isFarBehind(sender) ? advanceMs / 2 + CATCH_UP_CREDIT_FACTOR * gainMs : advanceMs)
+        / sender.timeoutFactor;
   }
 
   private boolean isFarBehind(Sender sender) {
-    return sender.watermarkMs + STALL_TIMEOUT_MS < frontierMs;
+    return sender.watermarkMs + sender.timeoutFactor * STALL_TIMEOUT_MS < frontierMs;
   }
 
   /** Returns the earliest window in which a sender has had a record, or {@code NO_TIME}. */
@@ -305,7 +315,7 @@ public final class SenderTracker {
   void advanceGracePeriods(long elapsedMs) {
     // A drained sender that is not past the open window waits for nobody.
     if (senders.values().stream().anyMatch(sender -> sender.isLive() && !sender.isIdle)) {
-      senders.values().forEach(sender -> sender.usedGraceMs += elapsedMs);
+      senders.values().forEach(sender -> sender.usedGraceMs += elapsedMs / sender.timeoutFactor);
       discovery.advanceTime(elapsedMs);
     }
   }
@@ -340,7 +350,9 @@ public final class SenderTracker {
     for (Sender sender : senders.values()) {
       if (sender.holdsBack(endMs)) {
         // Moving shards to owners that the sender reaches can take several attempts.
-        sender.stallMs += sender.unreachableNodeIndexes.isEmpty() ? elapsedMs : elapsedMs / 3;
+        sender.stallMs +=
+            elapsedMs
+                / Math.max(sender.timeoutFactor, sender.unreachableNodeIndexes.isEmpty() ? 1 : 3);
       }
     }
   }
