@@ -5,7 +5,6 @@ import static io.waveline.protocol.Frame.Outcome.LATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.window.verdict.WindowLine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,7 +60,6 @@ class SheddingTest {
 
   /** Three senders deliver a backlog of eight windows, each of 3.2 times the size of the buffer. */
   @Test
-  @ExpectedFailure(bug = "known-28", message = "peak of the buffered bytes")
   void buffersAtMostOneAndAHalfTimesItsLimitInABacklogOfOversizedWindows() {
     long bufferBytes =
         400L

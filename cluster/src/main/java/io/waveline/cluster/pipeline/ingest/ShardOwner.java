@@ -24,9 +24,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Holds this node's batches from receipt to acknowledgement, in bounded memory.
  *
- * <p>A receipt cannot be taken back within an attempt, so later windows may fill only half of the
- * limit. The oldest window may take the whole limit besides, and its commit frees memory for the
- * next. Committed batches that still await their copies take another quarter at most.
+ * <p>The total is one and a half times the limit. The oldest window may take the whole limit, and
+ * an eighth more for its {@link ShedMessages}. A receipt cannot be taken back within an attempt, so
+ * later windows may fill only the rest. Committed batches that await their answers count too.
  */
 public final class ShardOwner {
   private static final Logger LOG = LoggerFactory.getLogger(ShardOwner.class);
@@ -119,7 +119,7 @@ public final class ShardOwner {
       return oldestMs + Windows.LENGTH_MS;
     } else if (!hasLargeWindows()) {
       windowCount = FAR_WINDOW_COUNT;
-    } else if (heapBytes < maxBytes && heapBytes - getWindowBytes(oldestMs) < maxBytes / 2) {
+    } else if (heapBytes < maxBytes && heapBytes - getWindowBytes(oldestMs) < getMaxLaterBytes()) {
       OpenWindow oldest = windows.get(oldestMs);
       windowCount =
           oldest != null && oldest.isFrozen()
@@ -180,13 +180,38 @@ public final class ShardOwner {
       batch.sendRetry();
       return;
     }
-    if (getWindowBytes(startMs) >= maxBytes) {
+    long oldestMs = getOldestWindowMs();
+    if (startMs > oldestMs
+        && heapBytes - getWindowBytes(oldestMs) + batch.getHeapBytes() > getMaxLaterBytes()) {
+      urgentWindowMs = oldestMs;
+      batch.sendRetry();
+      return;
+    }
+    if (getWindowBytes(startMs) >= maxBytes
+        || getWindowBytes(startMs) + batch.getHeapBytes() > getMaxWindowBytes()) {
       batch = shedBatch(connection, frame, messageCount);
+    } else if (!committedWindows.isEmpty()
+        && getHeapBytes() + batch.getHeapBytes() > getMaxWindowBytes() + getMaxLaterBytes()) {
+      batch.sendRetry();
+      return;
     }
     holdBatch(batch);
     counters.receivedBytes += frame.messages().length;
     batch.sendReceipt();
     startSegments();
+  }
+
+  /** Includes a margin for the batch with which a window reaches the limit. */
+  private long getMaxWindowBytes() {
+    return maxBytes + maxBytes / 16;
+  }
+
+  private long getMaxLaterBytes() {
+    return maxBytes * 3 / 2 - getMaxWindowBytes() - getMaxShedBytes();
+  }
+
+  private long getMaxShedBytes() {
+    return maxBytes / 8;
   }
 
   private void holdBatch(HeldBatch batch) {
@@ -327,7 +352,9 @@ public final class ShardOwner {
    */
   private HeldBatch shedBatch(Connection connection, Frame.Batch frame, int messageCount) {
     counters.shedMessageCount +=
-        getWindow(frame.windowStartMs()).shedMessages.addBatch(frame, messageCount, maxBytes / 8);
+        getWindow(frame.windowStartMs())
+            .shedMessages
+            .addBatch(frame, messageCount, getMaxShedBytes());
     if (frame.windowStartMs() != lastShedWindowMs) {
       lastShedWindowMs = frame.windowStartMs();
       LOG.warn(
