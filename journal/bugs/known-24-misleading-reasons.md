@@ -8,4 +8,4 @@
 
 **A paused relay blames its exporters' clocks, which is still open.** It stamps a datagram when it reads it, so one that has waited over 30 s in the socket looks like one from a slow clock. A fix must tell admission of the pause. `AdmissionTest.blamesNoClockForADatagramThatWaitedDuringAPause` is expected to fail.
 
-**A backlog's skip can read `overload`, which is still open.** The reason follows from the logged service time, which includes the slow first windows of a restarted process. That time also decides how many windows are skipped, so a fix needs a separate field in the log. `SkipReasonTest.takesNoSlowStartForOverload` is expected to fail.
+**A backlog's skip could read `overload`.** The reason follows from the logged service time, which included the slow first windows of a restarted process. `SkipPolicy` now uses the latest windows that cover 15 s if they are faster, so it also skips fewer. `SkipReasonTest.takesNoSlowStartForOverload` checks it. A skip while those windows are still slower than real time reads `overload`, as it would under a true overload with the same samples.

@@ -22,3 +22,14 @@ So throttling was one case of a wider fault: a skip cannot be undone, but was ma
 the last commit after which a skip still meets the deadline. At three times the capacity that is one or two windows later.
 
 **Test.** Seed 52 with `--nodes 3 --faults SLOW_CPU` failed in the same way before the change, and is in `SkippedWindowsSimulationTest`.
+
+## known-30: throttled analyzers named faults late
+
+The first fix let results become 120 s old before a skip, so a fault in the skipped span missed its deadline. The second fix made it needless: every backlog that grows now goes on
+in order for as long as the deadline allows. The rule for throttling is deleted, with the byte that each answer to a probe had for it.
+
+With this rule put into ce52794b, where seeds 309 and 352 still draw their throttling, both pass without a skip. So do seeds 1 to 120 with `--nodes 3 --faults SLOW_CPU` today.
+
+**Cost.** Throttling that lasts until the deadline now skips windows, even if it ends a moment later. Until then it looks like overload, and the relays keep those records.
+
+**Test.** `PublicationDelayTest.startsToSkipWithinEightySecondsWhileTheMachineIsThrottled`, and `SkipPolicyTest.skipsABacklogThatWouldMissTheDeadlineUnderThrottling`.

@@ -39,9 +39,6 @@ public interface Membership {
   /** Returns whether this node was caught up with the leader of a majority in the last seconds. */
   boolean isReady();
 
-  /** Returns whether this machine computes hundreds of times slower than it should. */
-  boolean isThrottled();
-
   /**
    * Returns the live members in order of id, the leader included. It is empty on other nodes, and
    * on a new leader until every member has answered or timed out. It never shrinks below a

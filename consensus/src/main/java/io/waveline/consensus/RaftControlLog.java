@@ -215,11 +215,6 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   }
 
   @Override
-  public boolean isThrottled() {
-    return computeMonitor.isSlow();
-  }
-
-  @Override
   public long getLocalIncarnation() {
     return incarnation;
   }

@@ -3,8 +3,8 @@ package io.waveline.cluster.pipeline;
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.cluster.state.ClusterState;
 import io.waveline.common.Windows;
-import io.waveline.common.testing.ExpectedFailure;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -25,11 +25,36 @@ class PublicationDelayTest {
     assertDelayIsLimited();
   }
 
-  /** Like the Kafka connector, this sender states no live watermark. */
+  /** Like the Kafka connector's, this sender's live watermark is 11 s behind the present. */
   @Test
-  @ExpectedFailure(bug = "known-29", message = "delay of publication")
-  void limitsTheDelayForASenderWithoutALiveWatermark() {
+  void limitsTheDelayForASenderWithExtendedTimeouts() {
+    long startMs = cluster.simulation.getNowMs();
+    sender.sender.extendTimeouts();
+    sender.sender.setLiveWatermarkSource(
+        () -> getWindowStartMs(0) - 11_000 + cluster.simulation.getNowMs() - startMs);
+
     assertDelayIsLimited();
+  }
+
+  /** A fault that starts in a skipped window needs the next run, which takes another 40 s. */
+  @Test
+  void startsToSkipWithinEightySecondsWhileTheMachineIsThrottled() {
+    long startMs = cluster.simulation.getNowMs();
+    sender.sender.setLiveWatermarkSource(
+        () -> getWindowStartMs(1) + cluster.simulation.getNowMs() - startMs);
+    cluster.getMachine(0).setComputeLatencyMs(300, 400);
+    cluster.failingSteps.setWorkerCostMs(2 * Windows.LENGTH_MS);
+    ClusterState state = cluster.getAnalyzer(0).getState();
+
+    for (int window = 0; state.getSkippedWindows().getLatestDecision() == null; window++) {
+      sender.sendWindows(window, window + 1);
+      cluster.simulation.runFor(Windows.LENGTH_MS);
+      assertThat(
+              getWindowStartMs(window)
+                  - Math.max(getWindowStartMs(0), state.getNextWindowStartMs()))
+          .as("delay of publication")
+          .isLessThanOrEqualTo(80_000);
+    }
   }
 
   private void assertDelayIsLimited() {

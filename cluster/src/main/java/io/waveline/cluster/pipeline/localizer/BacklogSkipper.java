@@ -56,10 +56,6 @@ final class BacklogSkipper {
         services.membership().isReady() && !senders.hasSilentSender() && countBacklogWindows() > 0;
   }
 
-  void recordThrottling() {
-    policy.recordThrottling();
-  }
-
   void recordCommit(long windowStartMs) {
     measureServiceTime();
     CommittedWindow window = state.getRecentWindow(windowStartMs);

@@ -51,9 +51,6 @@ public final class SkipPolicy {
   private long lastAttempt;
   private long loggedServiceTimeMs;
 
-  /** The samples that have ended since a participant was last throttled. */
-  private long sampleCountSinceThrottling = Integer.MAX_VALUE;
-
   /** Records {@code elapsedMs} in which the next window waited only for the cluster's work. */
   void addServiceTime(long elapsedMs) {
     pendingSampleMs += elapsedMs;
@@ -71,11 +68,6 @@ public final class SkipPolicy {
     discardServiceTime();
   }
 
-  /** Records that the localizer or an owner is throttled during the pending sample. */
-  void recordThrottling() {
-    sampleCountSinceThrottling = 0;
-  }
-
   void discardServiceTime() {
     pendingSampleMs = 0;
   }
@@ -83,7 +75,6 @@ public final class SkipPolicy {
   /** Records the commit of a window with records. */
   void recordCommit() {
     samplesMs.add(pendingSampleMs);
-    sampleCountSinceThrottling++;
     measuredMs += pendingSampleMs;
     backlogAgeMs += pendingSampleMs;
     pendingSampleMs = 0;
@@ -123,19 +114,15 @@ public final class SkipPolicy {
 
   /**
    * A cluster that has become slower than real time may recover at any moment, so it continues in
-   * order while a skip after the next window would still name a fault in time. Throttling is a
-   * failure and predicts nothing about later windows, so then only the next one must be in time.
+   * order while a skip after the next window would still name a fault in time.
    */
   private boolean canPostponeFirstSkip(long backlogWindowCount, long serviceTimeMs) {
     if (loggedServiceTimeMs != 0 || serviceTimeMs <= Windows.LENGTH_MS) {
       return false;
     }
     long nextAgeMs = (backlogWindowCount - 1) * Windows.LENGTH_MS + serviceTimeMs;
-    boolean isThrottled = sampleCountSinceThrottling <= samplesMs.size();
     return nextAgeMs
-        <= (isThrottled
-            ? NAMING_DEADLINE_MS
-            : Math.min(DEADLINE_MS, NAMING_DEADLINE_MS - EVIDENCE_WINDOW_COUNT * serviceTimeMs));
+        <= Math.min(DEADLINE_MS, NAMING_DEADLINE_MS - EVIDENCE_WINDOW_COUNT * serviceTimeMs);
   }
 
   /**
@@ -151,10 +138,28 @@ public final class SkipPolicy {
     loggedServiceTimeMs = serviceTimeMs;
   }
 
-  /** Returns the mean of the samples without the longest, which may be a pause; 0 if unknown. */
+  /**
+   * Returns the mean of the samples without the longest, which may be a pause, or that of the
+   * latest samples if the cluster has become faster; 0 if unknown.
+   */
   long estimateServiceTimeMs() {
     return samplesMs.size() < MIN_SAMPLE_COUNT || measuredMs < MIN_MEASURED_MS
         ? Math.min(loggedServiceTimeMs, samplesMs.isEmpty() ? 0 : Collections.min(samplesMs))
-        : (measuredMs - Collections.max(samplesMs)) / (samplesMs.size() - 1);
+        : Math.min(
+            (measuredMs - Collections.max(samplesMs)) / (samplesMs.size() - 1),
+            computeLatestMeanMs());
+  }
+
+  /** Returns the mean of the fewest latest samples that suffice for a decision. */
+  private long computeLatestMeanMs() {
+    long sumMs = 0;
+    int sampleCount = 0;
+    for (long sampleMs : samplesMs.reversed()) {
+      sumMs += sampleMs;
+      if (++sampleCount >= MIN_SAMPLE_COUNT && sumMs >= MIN_MEASURED_MS) {
+        break;
+      }
+    }
+    return sumMs / sampleCount;
   }
 }

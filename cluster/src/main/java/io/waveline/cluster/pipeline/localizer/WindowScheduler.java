@@ -309,9 +309,6 @@ public final class WindowScheduler {
           answer -> {
             probing = false;
             ownersAnswered = answer.isPresent();
-            if (answer.isPresent() && answer.get().length > 0) {
-              skipper.recordThrottling();
-            }
           });
     }
   }

@@ -282,12 +282,11 @@ public final class TreeNode {
         });
   }
 
-  /** The combined answer has one byte for each throttled participant. */
   private void answerProbes() {
     for (Gather gather : List.copyOf(gathers)) {
       if (gather.request.type() == TreeRequest.Type.PROBE
           && gather.request.windowStartMs() <= services.state().getNextWindowStartMs()) {
-        gather.addResult(services.localId(), new byte[services.membership().isThrottled() ? 1 : 0]);
+        gather.addResult(services.localId(), new byte[0]);
       }
     }
   }

@@ -3,14 +3,12 @@ package io.waveline.cluster.pipeline.localizer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.state.SkippedWindows;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.protocol.SkippedSpan;
 import io.waveline.window.verdict.SkipReason;
 import org.junit.jupiter.api.Test;
 
 class SkipReasonTest {
   @Test
-  @ExpectedFailure(bug = "known-24", message = "reason after a slow start")
   void takesNoSlowStartForOverload() {
     SkipPolicy policy = new SkipPolicy();
     for (long serviceTimeMs : new long[] {12_000, 10_000, 8_000, 6_000, 3_000, 3_000, 3_000}) {
