@@ -8,7 +8,7 @@
 
 **Fix.** It is also read after an invalid line.
 
-**Remains.** A body that is refused for its declared length is not read, so such a client can still lose the 413.
+[oversized-request](oversized-request.md) covers a body that is refused for its length.
 
 **Test.** `RouteApiTest.answersAClientThatWritesALargeInvalidBodyBeforeItReads`.
 

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Validation and numbering of {@code POST /api/v1/routes}. */
 class RouteApiTest {
@@ -52,6 +54,45 @@ class RouteApiTest {
 
       assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
           .isEqualTo("HTTP/1.1 400");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "POST /api/v1/maintenance, false, 413",
+    "POST /api/v1/maintenance, true, 413",
+    "POST /api/v1/unknown, false, 404"
+  })
+  void answersAClientThatWritesARefusedBodyBeforeItReads(
+      String request, boolean isChunked, int status) throws Exception {
+    byte[] body = new byte[32 << 20];
+    String header =
+        request
+            + " HTTP/1.1\r\nHost: 127.0.0.1\r\n"
+            + (isChunked
+                ? "Transfer-Encoding: chunked\r\n\r\n%x\r\n".formatted(body.length)
+                : "Content-Length: %d\r\n\r\n".formatted(body.length));
+
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0))) {
+      socket.getOutputStream().write(header.getBytes(UTF_8));
+      socket.getOutputStream().write(body);
+
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+          .isEqualTo("HTTP/1.1 " + status);
+    }
+  }
+
+  @Test
+  void refusesADeclaredLengthBeforeTheBodyArrives() throws Exception {
+    String header =
+        "POST /api/v1/routes HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 9000000000\r\n\r\n";
+
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0))) {
+      socket.setSoTimeout(20_000);
+      socket.getOutputStream().write(header.getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+          .isEqualTo("HTTP/1.1 413");
     }
   }
 

@@ -143,7 +143,10 @@ public final class HttpServer implements Closeable {
     config.startup.startupWatcherEnabled = false;
     config.http.prefer405over404 = true;
     config.jetty.modifyServletContextHandler(
-        handler -> handler.addFilter(new HeadFilter(), "/*", EnumSet.of(DispatcherType.REQUEST)));
+        handler -> {
+          handler.addFilter(new UnreadBodyFilter(), "/*", EnumSet.of(DispatcherType.REQUEST));
+          handler.addFilter(new HeadFilter(), "/*", EnumSet.of(DispatcherType.REQUEST));
+        });
     config.jetty.multipartConfig.maxInMemoryFileSize(
         TopologyEndpoints.MAX_UPLOAD_BYTES, SizeUnit.BYTES);
     // A virtual thread for each request, so that those of stalled clients delay no other.
