@@ -11,6 +11,7 @@ import static io.waveline.flow.Wire.createDatagram;
 import static io.waveline.flow.Wire.encode;
 
 import io.waveline.common.InvalidInputException;
+import io.waveline.common.testing.FuzzInputs;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.capture.CaptureMerger;
 import io.waveline.flow.encoding.ExportEncoder;
@@ -132,10 +133,7 @@ public enum FuzzTarget {
 
   /** Writes the seeds of the target {@code arguments[0]} to the directory {@code arguments[1]}. */
   public static void main(String[] arguments) throws IOException {
-    Path directory = Files.createDirectories(Path.of(arguments[1]));
-    for (byte[] seed : valueOf(arguments[0]).createSeeds().toList()) {
-      Files.write(directory.resolve("seed" + Arrays.hashCode(seed)), seed);
-    }
+    FuzzInputs.writeCorpus(valueOf(arguments[0]).createSeeds().toList(), Path.of(arguments[1]));
   }
 
   /** Jazzer's entry point. */

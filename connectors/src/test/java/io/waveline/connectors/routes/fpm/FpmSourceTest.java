@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The messages have the layout of those of FRR 8.4, which bin/frr-fabric runs. */
 @Tag("integration")
 final class FpmSourceTest {
-  private static final int MAIN_TABLE = 254;
+  static final int MAIN_TABLE = 254;
 
   private final SourceLoop loop = new SourceLoop(3);
   private FpmSource source;
@@ -161,17 +161,17 @@ final class FpmSourceTest {
     }
   }
 
-  private static byte[] encodeNextHop(int id, byte[] attribute) {
+  static byte[] encodeNextHop(int id, byte[] attribute) {
     return encodeMessage(104, new byte[8], encodeAttribute(1, encodeInts(id)), attribute);
   }
 
-  private static byte[] encodeDeletion(String prefix) {
+  static byte[] encodeDeletion(String prefix) {
     byte[] message = encodeRoute(prefix, MAIN_TABLE);
     message[4] = 25;
     return message;
   }
 
-  private static byte[] encodeRoute(String text, int tableId, byte[]... attributes) {
+  static byte[] encodeRoute(String text, int tableId, byte[]... attributes) {
     Prefix prefix = Prefix.parse(text);
     return encodeMessage(
         24,
@@ -186,11 +186,11 @@ final class FpmSourceTest {
     return Bytes.concat(encodeInts(16 + body.length, type, 0, 0), body);
   }
 
-  private static byte[] encodeAttribute(int type, byte[] value) {
+  static byte[] encodeAttribute(int type, byte[] value) {
     return Bytes.concat(encodeInts((4 + value.length) | type << 16), value);
   }
 
-  private static byte[] encodeInts(int... values) {
+  static byte[] encodeInts(int... values) {
     ByteBuffer buffer = ByteBuffer.allocate(4 * values.length).order(ByteOrder.LITTLE_ENDIAN);
     buffer.asIntBuffer().put(values);
     return buffer.array();

@@ -256,7 +256,7 @@ final class GnmiSourceTest {
     feed.waitForLoss("certification path|alternative DNS name");
   }
 
-  private static Gnmi.Notification.Builder createInitialLeaves() {
+  static Gnmi.Notification.Builder createInitialLeaves() {
     return createLeaves(
         AFT_PATH,
         ROUTE + "/state/next-hop-group 7",
