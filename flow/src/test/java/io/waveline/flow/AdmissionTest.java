@@ -15,7 +15,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.admission.CaptureFeed;
@@ -53,17 +52,6 @@ class AdmissionTest {
   private static DatagramSource createSource(List<Datagram> datagrams) {
     Iterator<Datagram> iterator = datagrams.iterator();
     return () -> iterator.hasNext() ? iterator.next() : null;
-  }
-
-  @Test
-  @ExpectedFailure(bug = "known-24", message = "reason after a pause")
-  void blamesNoClockForADatagramThatWaitedDuringAPause() {
-    admission.accept(createMessage(0, 0, TEMPLATE, DATA));
-    admission.accept(createMessage(40_000_000, 1, DATA));
-    assertThat(sink.refusals)
-        .extracting(Refusal::reason)
-        .as("reason after a pause")
-        .containsExactly(Reason.LATE);
   }
 
   @Test

@@ -51,7 +51,7 @@ final class Intake implements AdmissionSink {
   private boolean hasUnspooledBlock;
   private long lastBlockEndUs = Long.MAX_VALUE;
 
-  /** The last period in which the sockets were not read, in capture time. */
+  /** The last period in which the sockets were not emptied, in capture time. */
   private long pauseStartMs;
 
   private long pauseEndMs;
@@ -98,14 +98,7 @@ final class Intake implements AdmissionSink {
       }
     }
     problems.advanceTo(block.getEndUs());
-    if (lastBlockEndUs < block.getEndUs() - PAUSE_MARGIN_MS * 1000) {
-      pauseStartMs = (lastBlockEndUs + clock.getOffsetUs()) / 1000;
-      pauseEndMs = (block.getEndUs() + clock.getOffsetUs()) / 1000;
-      LOGGER.warn(
-          "the relay read no datagram for {} ms, so those that waited may be late",
-          pauseEndMs - pauseStartMs);
-    }
-    lastBlockEndUs = block.getEndUs();
+    recordBacklog(block);
     for (Datagram datagram = block.readNext(); datagram != null; datagram = block.readNext()) {
       datagram.captureTimeUs += clock.getOffsetUs();
       admitDatagram(datagram, inventory);
@@ -250,6 +243,23 @@ final class Intake implements AdmissionSink {
   @Override
   public void onWarning(IpAddress exporter, String warning) {
     problems.reportProblem(exporter, "template", warning);
+  }
+
+  /** A block can have datagrams that waited through several pauses, or through an overload. */
+  private void recordBacklog(DatagramBlock block) {
+    long startUs = Math.min(lastBlockEndUs, block.getEarliestArrivalUs());
+    lastBlockEndUs = block.getEndUs();
+    if (startUs < block.getEndUs() - PAUSE_MARGIN_MS * 1000) {
+      long startMs = (startUs + clock.getOffsetUs()) / 1000;
+      long endMs = (block.getEndUs() + clock.getOffsetUs()) / 1000;
+      if (startMs >= pauseEndMs) {
+        LOGGER.warn(
+            "the relay has not emptied its sockets for {} ms, so the datagrams that waited may be late",
+            endMs - startMs);
+      }
+      pauseStartMs = startMs;
+      pauseEndMs = endMs;
+    }
   }
 
   private void admitDatagram(Datagram datagram, Inventory inventory) {

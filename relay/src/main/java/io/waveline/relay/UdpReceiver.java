@@ -73,7 +73,7 @@ final class UdpReceiver implements Closeable {
   private int nextSocketIndex;
   private boolean hasWarnedOfDrops;
   private volatile long latestToken;
-  private volatile long lastDrainUs;
+  private volatile long lastDrainUs = getMonotonicUs();
   private volatile long blockDeadlineUs = getMonotonicUs();
 
   /** The latest token that precedes every unread datagram, however long it has been waiting. */
@@ -83,6 +83,7 @@ final class UdpReceiver implements Closeable {
     latestToken = token;
     drainedToken = token;
     block.setLeaseToken(token);
+    block.setEarliestArrivalUs(lastDrainUs);
     int blockCount = (int) Math.max(2, queueBytes / DatagramBlock.CAPACITY_BYTES);
     filledBlocks = new ArrayBlockingQueue<>(blockCount);
     emptyBlocks = new LinkedBlockingDeque<>(blockCount);
@@ -279,6 +280,7 @@ final class UdpReceiver implements Closeable {
     DatagramBlock recycled = emptyBlocks.pollFirst();
     block = recycled != null ? recycled : new DatagramBlock();
     block.setLeaseToken(drainedToken);
+    block.setEarliestArrivalUs(lastDrainUs);
     return true;
   }
 

@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IntakeTest {
   private static final long START_US = 1_799_000_000_000_000L;
@@ -158,6 +160,28 @@ class IntakeTest {
     exportRecords(intake, exporter, 5, 0);
     long exportTimeUs = START_US + monotonicUs;
     monotonicUs += 40_000_000;
+    exporter.addTemplates(exportTimeUs);
+    exporter.flush(exportTimeUs);
+
+    exportRecords(intake, exporter, 1, 0);
+
+    assertThat(counts.getSnapshot()).containsOnlyKeys("late");
+    assertThat(intake.getProblems()).isEmpty();
+  }
+
+  /** The datagram is still in the socket after the first blocks that follow a pause of 40 s. */
+  @ParameterizedTest
+  @CsvSource({"40, 1, 10", "0, 40, 0"})
+  void blamesNoExporterForASecondPauseOrAnOverload(
+      int pauseSeconds, int busySeconds, int secondPauseSeconds) {
+    Intake intake = createIntake(0, null);
+    ExportEncoder exporter = createExporter(SWITCH);
+    exportRecords(intake, exporter, 5, 0);
+    long exportTimeUs = START_US + monotonicUs;
+    block.setEarliestArrivalUs(monotonicUs);
+    monotonicUs += 1_000_000L * pauseSeconds;
+    exportRecords(intake, exporter, busySeconds, 0);
+    monotonicUs += 1_000_000L * secondPauseSeconds;
     exporter.addTemplates(exportTimeUs);
     exporter.flush(exportTimeUs);
 

@@ -17,6 +17,7 @@ public final class DatagramBlock {
   private final Datagram datagram = new Datagram();
   private int readPosition;
   private long endUs;
+  private long earliestArrivalUs = Long.MAX_VALUE;
 
   public boolean hasRoom() {
     return buffer.remaining() >= HEADER_BYTES + MAX_PAYLOAD_BYTES;
@@ -47,6 +48,16 @@ public final class DatagramBlock {
   /** Gives {@code token} to all datagrams of the block. */
   public void setLeaseToken(long token) {
     datagram.leaseToken = token;
+  }
+
+  /** Records that its datagrams may have been waiting to be read since {@code timeUs}. */
+  public void setEarliestArrivalUs(long timeUs) {
+    earliestArrivalUs = timeUs;
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if none is set. */
+  public long getEarliestArrivalUs() {
+    return earliestArrivalUs;
   }
 
   /** Records that later blocks have no datagram from before {@code timeUs}. */
