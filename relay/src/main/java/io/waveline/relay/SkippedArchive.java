@@ -13,6 +13,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the spool files that have messages of skipped windows, for {@link SkippedExport}. They use
@@ -26,6 +28,7 @@ final class SkippedArchive {
   private static final Pattern FILE_NAME =
       Pattern.compile("([0-9]{18})_([0-9]{1,18})_([0-9]{1,18})");
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(SkippedArchive.class);
   private static final int MAX_SPAN_COUNT = 1_024;
 
   record Entry(String path, long number, SkippedSpan span) {}
@@ -38,6 +41,7 @@ final class SkippedArchive {
   private final Deque<StoredFile> files = new ArrayDeque<>();
   private long nextNumber;
   private long sizeBytes;
+  private boolean hasWarnedOfDeletion;
 
   SkippedArchive(Disk disk, DiskWorker worker) throws IOException {
     this.disk = disk;
@@ -116,6 +120,12 @@ final class SkippedArchive {
       String path = files.getFirst().path();
       worker.runAction(() -> disk.delete(path));
       sizeBytes -= files.removeFirst().size();
+      if (!hasWarnedOfDeletion) {
+        hasWarnedOfDeletion = true;
+        LOGGER.warn(
+            "deleting the oldest records of skipped windows, from {} on, to make room in the spool; run export-skipped, or raise max_spool_bytes",
+            path);
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import static io.waveline.relay.TestChunks.encodeChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.MessageFile;
@@ -65,6 +66,18 @@ class SkippedArchiveTest {
 
     assertThat(spool.getDroppedBytes()).isZero();
     assertThat(exportSeconds()).doesNotContain(10L).endsWith(189L);
+  }
+
+  /** The skipped and the unsent messages together exceed {@link #MAX_BYTES}. */
+  @Test
+  @ExpectedFailure(bug = "known-8", message = "skipped seconds that remain")
+  void keepsTheSkippedMessagesWhenTheSpoolFills() throws IOException {
+    archiveSpan();
+    Spool spool = openSpool();
+
+    appendSeconds(spool, 250, 750);
+
+    assertThat(exportSeconds()).as("skipped seconds that remain").isEqualTo(listRange(10, 190));
   }
 
   @Test
