@@ -7,9 +7,11 @@
 **To reproduce.** Write a capture of 180 s in which eight switches each send 20 datagrams a second, and their template every 60 s. Give each datagram a random one of four source ports.
 After the first second, deliver a fifth of the datagrams after their successor. Run `analyze`. With one port, or without the reordering, all windows are complete.
 
-**Cause,** from reading. `Netflow9Stream.computeScore` subtracts 8 for each step back, and adds 1 for each step forward. An established proxy is therefore taken for separate processes again,
-and its other ports wait for templates of their own.
+**Cause.** `Netflow9Stream.computeScore` subtracted 8 for each step back, and added 1 for each step forward. An established proxy was therefore taken for separate processes again,
+and its other ports waited for templates of their own.
 
-**Still open.** No fix was tried.
+**Fix.** The stream remembers which of its latest numbers were skipped. A datagram with such a number is late, whereas a second process repeats numbers, so it costs nothing.
 
-**Tests.** `ExporterVariantsTest.decodesFrequentlyReorderedDataBehindAProxyWithFourPorts` is expected to fail, and decodes 886 of 1,000 records. `decodesFrequentlyReorderedDataFromOnePort` is its control.
+**Tests.** `ExporterVariantsTest.decodesFrequentlyReorderedDataBehindAProxyWithFourPorts` decoded 886 of 1,000 records, and now decodes all.
+
+**Cost.** 12 bytes for each NetFlow v9 stream.

@@ -17,7 +17,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
 import java.util.List;
@@ -403,7 +402,6 @@ class ExporterVariantsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "ingest-7", message = "decoded records")
   void decodesFrequentlyReorderedDataBehindAProxyWithFourPorts() {
     assertReorderedDataIsDecoded(/* portCount= */ 4);
   }

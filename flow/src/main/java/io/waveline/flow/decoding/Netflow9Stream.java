@@ -49,7 +49,14 @@ final class Netflow9Stream {
   /** The difference between the next message's number and {@link #lastSequence}. */
   private int lastIncrement = 1;
 
+  /** The number after the highest one that has arrived. */
+  private int endSequence;
+
+  /** Bit i is set if the number {@code endSequence - 1 - i} was skipped and has not arrived. */
+  private long skippedNumbers;
+
   Netflow9Stream(int port, int sequence) {
+    endSequence = sequence;
     lastSequence = sequence;
     lastPort = port;
     templatePort = port;
@@ -84,7 +91,39 @@ final class Netflow9Stream {
     lastSequence = sequence;
     lastPort = port;
     lastIncrement = setNumbering.getIncrement(setCount);
+    recordNumbers(sequence, lastIncrement);
     return lastIncrement;
+  }
+
+  private void recordNumbers(int sequence, int count) {
+    int gap = sequence - endSequence;
+    if (gap < 0 && gap >= -MAX_REORDERED_MESSAGES) {
+      skippedNumbers &= ~getBits(-gap - count, -gap);
+      return;
+    }
+    long shift = (long) gap + count;
+    skippedNumbers =
+        gap < 0 || shift >= Long.SIZE ? 0 : skippedNumbers << shift | getBits(count, (int) shift);
+    endSequence = sequence + count;
+  }
+
+  /** {@code end} is exclusive, and at most 63. */
+  private static long getBits(int start, int end) {
+    return (1L << end) - (1L << Math.max(0, start));
+  }
+
+  /**
+   * A late datagram of one stream has a skipped number, whereas a second process repeats numbers.
+   * One whose numbers are ahead skips some too, so until the proxy is known, the late datagram must
+   * directly follow its successor.
+   */
+  private boolean isReordered(int sequence) {
+    int distance = endSequence - sequence;
+    if (distance <= 0 || distance > MAX_REORDERED_MESSAGES) {
+      return false;
+    }
+    return (skippedNumbers & 1L << (distance - 1)) != 0
+        && (score >= MIN_PROXY_SCORE || sequence + 1 == lastSequence);
   }
 
   private long countRepeats(int sequence) {
@@ -92,7 +131,7 @@ final class Netflow9Stream {
   }
 
   private int computeScore(int port, int sequence) {
-    if (lastPort == port) {
+    if (lastPort == port || isReordered(sequence)) {
       return score;
     }
     int gap = sequence - lastSequence;
