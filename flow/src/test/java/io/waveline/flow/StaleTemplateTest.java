@@ -181,6 +181,66 @@ class StaleTemplateTest {
     assertThat(sink.records).isEmpty();
   }
 
+  /** The restarted exporter's first datagram, which has exchanged the addresses, is lost. */
+  @ParameterizedTest
+  @CsvSource({"5000, false", "4000000000, false", "5000, true", "4000000000, true"})
+  void runningRelayWaitsForTheTemplateOfARestartedExporter(long sequence, boolean isNetflow9) {
+    long[] exchangedFields = {12, 4, 8, 4, 1, 4, 2, 4};
+    if (isNetflow9) {
+      sendNetflow9(0, 9_000_000, sequence, concat(buildNetflow9Template(256, FIELDS), DATA));
+      sendNetflow9(30, 1_000, 1, DATA);
+      sendNetflow9(40, 11_000, 2, DATA);
+      sendNetflow9(90, 61_000, 3, concat(buildNetflow9Template(256, exchangedFields), DATA));
+    } else {
+      sendIpfix(0, sequence, TEMPLATE, DATA);
+      sendIpfix(30, 0, DATA);
+      sendIpfix(40, 1, DATA);
+      sendIpfix(90, 2, buildIpfixTemplate(256, exchangedFields), DATA);
+    }
+
+    assertThat(sink.records)
+        .extracting("sourceAddress")
+        .containsExactly(IpAddress.parse("10.0.0.1"), IpAddress.parse("10.0.0.2"));
+    assertThat(sink.messages).filteredOn("undecodedBytes", RECORD.length).hasSize(2);
+  }
+
+  @Test
+  void restartOfTheRelayDoesNotReviveTheTemplateOfARestartedExporter() {
+    sendIpfix(0, 5000, TEMPLATE, DATA);
+    sendIpfix(30, 0, DATA);
+    restartRelay();
+    sendIpfix(40, 1, DATA);
+    assertThat(sink.records).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningRelayDecodesARestartedExporterThatRepeatsItsTemplate(boolean isTemplateLate) {
+    sendIpfix(0, 5000, TEMPLATE, DATA);
+    sendIpfix(30, 0, isTemplateLate ? DATA : TEMPLATE);
+    sendIpfix(30, 0, isTemplateLate ? TEMPLATE : DATA);
+    sendIpfix(40, 1, DATA);
+    assertThat(sink.records).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4294967290, 30", "65535, 1"})
+  void wrapOfTheNumbersIsNoRestart(long sequence, long second) {
+    sendIpfix(0, sequence, TEMPLATE, DATA);
+    sendIpfix(second, 3, DATA);
+    assertThat(sink.records).hasSize(2);
+  }
+
+  @Test
+  void twoSlowCountersWithOneTemplateLoseOnlyTheFirstFlushOfTheLowerOne() {
+    sendIpfix(0, 900_000, TEMPLATE);
+    for (int flush = 0; flush < 10; flush++) {
+      sendIpfix(30L * flush, 900_000 + flush, DATA);
+      sendIpfix(30L * flush + 15, 5000 + flush, DATA);
+    }
+    assertThat(sink.records).hasSize(19);
+  }
+
   /** The lost datagram, number 2, has exchanged the addresses of the template. */
   @Test
   @ExpectedFailure(bug = "known-11", message = "records decoded with the former template")

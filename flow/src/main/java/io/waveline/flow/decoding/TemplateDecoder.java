@@ -56,6 +56,7 @@ final class TemplateDecoder {
 
   private int setCount;
   private long domain;
+  private int sequence;
   private boolean isIpfix;
   private int headerUptimeMs;
   private int optionsRecordCount;
@@ -83,7 +84,7 @@ final class TemplateDecoder {
     headerUptimeMs = getInt(data, datagram.offset + 4);
     long exportTimeMs = getUnsignedInt(data, body - 12) * 1000;
     dataSet.exportTimeMs = exportTimeMs;
-    int sequence = getInt(data, body - 8);
+    sequence = getInt(data, body - 8);
     this.datagram = datagram;
     this.isFirstAttempt = isFirstAttempt;
     domain = getUnsignedInt(data, body - 4);
@@ -105,7 +106,7 @@ final class TemplateDecoder {
             sequence,
             exportTimeMs / 1000,
             isIpfix ? 0 : Integer.toUnsignedLong(headerUptimeMs));
-    Session session = stream == null ? findIpfixSession() : findNetflow9Session(stream, sequence);
+    Session session = stream == null ? findIpfixSession() : findNetflow9Session(stream);
     transaction.begin(sessionKey, session, exportTimeMs, sequence, datagram.captureTimeUs);
     writer.start(
         protocol,
@@ -170,7 +171,7 @@ final class TemplateDecoder {
     return getSession(sessionKey - datagram.collectorPort);
   }
 
-  private Session findNetflow9Session(Netflow9Stream stream, int sequence) {
+  private Session findNetflow9Session(Netflow9Stream stream) {
     int port = datagram.sourcePort;
     Session ownSession = getSession(sessionKey);
     int templatePort =
@@ -240,6 +241,9 @@ final class TemplateDecoder {
   private boolean checkTemplate(Template template, int offset, int limit)
       throws MalformedDatagramException {
     long key = TemplateValidity.computeKey(streamKey, template);
+    if (isFirstAttempt) {
+      sessions.validity.restarts.recordData(key, sequence, dataSet.exportTimeMs / 1000);
+    }
     State state = sessions.validity.getState(key);
     if (state == State.STALE
         || (!isIpfix && sessions.validity.isExpired(key, datagram.captureTimeUs))) {
@@ -288,7 +292,7 @@ final class TemplateDecoder {
       }
       transaction.stageTemplate(template);
       sessions.validity.confirmTemplate(
-          TemplateValidity.computeKey(streamKey, template), datagram.captureTimeUs);
+          TemplateValidity.computeKey(streamKey, template), sequence, datagram.captureTimeUs);
       position += template.definition.length;
     }
   }

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Tracks whether exporters still use the templates that this decoder has. An exporter can redefine
@@ -48,6 +49,8 @@ final class TemplateValidity {
    */
   private final Int2ObjectOpenHashMap<Boolean> constantDefects = new Int2ObjectOpenHashMap<>();
 
+  final TemplateRestarts restarts = new TemplateRestarts();
+
   private State defaultState = State.CONFIRMED;
   private long earliestTimeUs = Long.MAX_VALUE;
 
@@ -59,7 +62,8 @@ final class TemplateValidity {
     defaultState = State.RESTORED;
   }
 
-  void confirmTemplate(long key, long captureTimeUs) {
+  void confirmTemplate(long key, int sequence, long captureTimeUs) {
+    restarts.recordDefinition(key, sequence);
     setState(key, State.CONFIRMED);
     refreshTimesUs.put(key, captureTimeUs);
     earliestTimeUs = Math.min(earliestTimeUs, captureTimeUs);
@@ -70,6 +74,9 @@ final class TemplateValidity {
   }
 
   State getState(long key) {
+    if (restarts.hasRestarted(key)) {
+      return State.STALE;
+    }
     return states.isEmpty() ? defaultState : states.getOrDefault(key, defaultState);
   }
 
@@ -114,7 +121,10 @@ final class TemplateValidity {
   /** Writes the stale templates, so that a further restart does not make them usable. */
   void writeTo(BinaryWriter writer) {
     writer.writeList(
-        states.keySet().longStream().filter(key -> getState(key) == State.STALE).boxed().toList(),
+        LongStream.concat(states.keySet().longStream(), restarts.getRestartedKeys().longStream())
+            .filter(key -> getState(key) == State.STALE)
+            .boxed()
+            .toList(),
         (key, _) -> writer.writeLong(key));
     writer.writeList(listDefectiveTemplateHashes(), (hash, _) -> writer.writeInt(hash));
   }
