@@ -8,6 +8,6 @@
 
 **Fix.** An idle verdict adds the time since its checkpoint, and a gap's window the time since the shared verdict. Health calls the count unknown.
 
-**Still open.** Once some exporters resume, the silence of the others lacks the idle windows again. Their idle time also drives the estimate of coverage and the timeout of silent exporters, so adding to it needs an evaluation of both.
+Once some exporters resumed, the silence of the others lacked the idle windows again. Each source now keeps that time in the checkpoint, apart from the idle time that drives the estimate of coverage and the timeout of silent exporters. It costs about one byte for each source.
 
-**Test.** `ReportedStateTest.countsSilenceThroughIdleWindowsAndGaps` and `ConsoleStatementsTest.statesNoCountOfSparseLinksForAWindowWithoutRecords`. `ReportedStateTest.countsIdleWindowsInTheSilenceOfAnExporterThatDoesNotResume` is expected to fail.
+**Test.** `ReportedStateTest.countsSilenceThroughIdleWindowsAndGaps` and `ConsoleStatementsTest.statesNoCountOfSparseLinksForAWindowWithoutRecords`. `ReportedStateTest.countsIdleWindowsInTheSilenceOfAnExporterThatDoesNotResume` checks the resumed export.

@@ -17,8 +17,10 @@ When loss begins, the ports that recur first have high weights, and one window h
 bound, unless the whole window's lost datagrams measure under half of it. Even then it holds for the datagrams that are not yet measured. An unconditional bound
 would make windows incomplete where only small datagrams are lost. A share from the last four intervals was tried, and had more wrong windows.
 
-**What remains.** One of 300 scenarios with bursty ports had a complete window below a true 0.93, and so had one of 300 in which half of the datagrams are lost from a
-window's last second on. The size of the delivered datagrams alone gets both right. `statusIsRightWhenFewPortsRecurAfterSflowLossBegins` is expected to fail.
+**Second fix.** One of 300 scenarios in which half of the datagrams are lost from a window's last second on still had a complete window below a true 0.93. The
+interval of a port that recurs early is short, so its weight was too high. A gap's datagrams are now divided among the ports of the eight samples before it, whichever
+recur. A gap of over 16 datagrams gets no weights, and its skipped numbers are only a lower bound. A size below that of the delivered datagrams is extrapolated only as
+far as it exceeds three standard deviations. `statusIsRightWhenFewPortsRecurAfterSflowLossBegins` passes, and so do 300 further seeds.
 
 **Test.** `TrueCoverageTest.statusIsRightInARandomScenarioWithBurstyPorts`. Before the fix, 9 of its 60 seeds failed.
 

@@ -23,3 +23,13 @@ from a tenth of the records would break P3, so both count as loss. The manual's 
 **Test.** `TrueCoverageTest.statusIsRightWithAVariantOfTheExporters`. `netflow9WithStepsOfTenEqualsNetflow9ThatLosesNineOfTenDatagrams` compares the bytes of the pair.
 
 **Cost.** At least five bytes for each stream in the checkpoint. The line needs five messages of different sizes, and until then the steps count as loss.
+
+**Other evidence.** None of it tells the pair apart in general, so the steps still count as loss.
+
+| Evidence | Why it does not decide |
+| --- | --- |
+| The step is always 10 | So it is behind a round-robin balancer, and behind the alternating loss of relay-8 with a step of 2 |
+| Templates arrive at a steady interval | The exporter's own interval is unknown |
+| Other switches report as many flows of its hosts as it does | The rack's internal traffic is unknown, a spine has no hosts, and a fabric of such switches is thinned at both ends |
+| Port counters match the records' octets | NetFlow v9 has none. With polled counters, it would need a verified sampling interval, which is itself doubted when the two differ |
+| Options records count the exported datagrams | They are optional, and nothing shows that such an exporter counts them otherwise than its header |

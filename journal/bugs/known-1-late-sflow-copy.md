@@ -21,3 +21,13 @@ lost test `countsARestartedAgentAtOnceIfItsNumbersAreADayOld` cannot return: its
 
 **Cost.** A restarted agent that repeats its numbers and uptimes is refused in windows with a replay. If a relay with another clock takes over after a gap of
 over 5 s, it is refused up to the next retained hash.
+
+## Why the remainder has no fix
+
+`AgentLeasesTest.bootsThatDifferInADiscardedHashLeaveTheSameState` builds two boots that differ in one hash, and compares the bytes of their states. The same later datagram
+is a copy after one boot and new after the other, so every rule either counts a copy or refuses a new datagram. A larger state only moves the case: with fewer bits than
+the hashes of a boot, two boots share a state.
+
+Refusing all such datagrams would end known-1. It would also refuse a rebooted switch with a similar rate for as long as it had run before, which can be months, so that
+an upgrade of a fabric's switches would stop all alarms. The leases therefore refuse whatever does not continue a numbering that a hash has shown to be new. known-2 is
+the price of that refusal, and known-1 the price of its exception.

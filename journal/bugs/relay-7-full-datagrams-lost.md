@@ -6,7 +6,7 @@ Found by an independent model testing the relay.
 
 **Cause.** A lost datagram was given the mean size of those that arrived. The samples' own sequence numbers were ignored.
 
-**Fix.** A relay states a sample gap: the samples that it missed, and the datagrams that held them. Coverage multiplies the datagrams that
+**First fix.** A relay stated a sample gap: the samples that it missed, and the datagrams that held them. Coverage multiplies the datagrams that
 are missing after deduplication by that ratio. A port shows its part of a gap only with its next sample, so each missed datagram is weighted by the port's share
 of the samples, and the unmeasured rest follows the ratio of the whole window. Numbers that skip without a missed datagram are not used.
 
@@ -21,3 +21,22 @@ twice, as a gap and as a forecast, which gave 0.940 at a true 0.971.
 **Test.** `TrueCoverageTest`, with `FULL_DATAGRAMS` and `SMALL_DATAGRAMS`.
 
 **Cost.** Up to 18 bytes in a message that follows a gap; see [export-4](export-4-old-analyzers-refuse-sample-gaps.md).
+
+## Relay pairs
+
+**Symptom.** If both relays of a pair lost datagrams of their own, 17 of 300 scenarios with lost full datagrams had a complete window below a true 0.93. If only
+small datagrams were lost, a window at a true 0.98 could be incomplete.
+
+**Cause.** A relay measured the datagrams that it had missed. Most of those came from its partner and had the usual size, which diluted the measure.
+
+**Fix.** A relay no longer measures anything. It copies each sample's source and number into the message, and `SampleSequences` follows them through the datagrams
+that count. The skipped numbers are a lower bound of the loss. Analyzers still use the sample gaps of relays and spools of analysis version 12.
+
+Following the numbers within a window would need no state, but measures almost nothing where a port has about one sample a window. A new message version would repeat
+[export-4](export-4-old-analyzers-refuse-sample-gaps.md), so the numbers are again entries among the drop notifications.
+
+**Test.** `TrueCoverageTest.statusIsRightWhenBothRelaysBeginToLoseTheFullDatagrams` and `statusIsRightWhenARelayPairLosesOnlySmallDatagrams`. None of 300 further
+seeds of each kind has a wrong status.
+
+**Cost.** A message grows by 12 bytes for every three samples, and by up to 6 bytes for its sections. The checkpoint's `sflow_history` section has version 5, with 3 to
+6 bytes for each data source without loss, about 16 for each agent, and at most 4,096 sources an agent.

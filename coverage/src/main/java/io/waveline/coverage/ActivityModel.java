@@ -30,6 +30,7 @@ final class ActivityModel {
   private static final int SHORTFALL_BIT = 1 << CYCLE_SECONDS;
 
   private static final int ENDED_SURGE_BIT = SHORTFALL_BIT << 1;
+  private static final int PARTIAL_WINDOWS_BIT = ENDED_SURGE_BIT << 1;
 
   /** Bounds of a volume in records per second, which keep every ratio of volumes finite. */
   private static final double MIN_VOLUME = 1e-3;
@@ -83,8 +84,14 @@ final class ActivityModel {
   /** Whether its latest deliveries showed the end of a surge that its mean volumes still have. */
   boolean hasEndedSurge;
 
+  /** Whether its volume was learned from a window that began without a gap. */
+  private boolean hasWholeWindow = true;
+
   /** Seconds from the last message to the end of the last window. */
   int idleSeconds;
+
+  /** The seconds of its silence in windows that left the checkpoint unchanged. */
+  long unrecordedSeconds;
 
   /** Records after the last message, given that the source fell silent there. */
   private float unseenRecords;
@@ -330,6 +337,7 @@ final class ActivityModel {
     } else {
       idleSeconds = isIdle() && observation.isReporting ? 0 : idleSeconds + WINDOW_SECONDS;
     }
+    unrecordedSeconds = idleSeconds < WINDOW_SECONDS ? 0 : unrecordedSeconds;
     unseenRecords =
         idleSeconds < CYCLE_SECONDS ? unseenRecords + (float) tail.getUnseenRecords() : 0;
     silenceProbability = (float) tail.getSilenceProbability();
@@ -344,6 +352,8 @@ final class ActivityModel {
    */
   private void learnActivity(ExporterObservation observation, long windowSecond) {
     boolean isNew = isIdle();
+    hasWholeWindow =
+        !isNew && (hasWholeWindow || (observation.hasKnownVolume() && observation.hasGaplessStart));
     if (isNew) {
       Arrays.fill(activity, (short) 0);
       Arrays.fill(sampleCounts, (byte) 0);
@@ -379,6 +389,23 @@ final class ActivityModel {
                 ? BASE_GROWTH_IN_SURGE * baseVolume
                 : computeNextMean(baseVolume, volume, LONG_TERM_WEIGHT));
     setVolumes(computeNextRecent(volume), computeNextLongTerm(volume));
+  }
+
+  /**
+   * Raises the volumes to what the sequence gap of an outage shows. A source whose outages recur
+   * has no window from which to learn them, and its first volume may be that of a partial second.
+   */
+  void learnOutageVolume(ExporterObservation observation, long windowSecond) {
+    if (isIdle()
+        || observation.outageRecords == 0
+        || Double.isInfinite(observation.outageRecords)) {
+      return;
+    }
+    double volume = new OutageEstimate(this, observation, windowSecond).measureVolume();
+    if (!hasWholeWindow && hasVolume()) {
+      setVolumes(Math.max(recordsPerActiveSecond, volume), Math.max(longTermRecords, volume));
+      baseVolume = Math.max(baseVolume, (float) volume);
+    }
   }
 
   /**
@@ -451,7 +478,10 @@ final class ActivityModel {
       changedPhases |= isSame ? 0 : 1 << phase;
     }
     writer.writeVarLong(
-        changedPhases | (hasShortfall ? SHORTFALL_BIT : 0) | (hasEndedSurge ? ENDED_SURGE_BIT : 0));
+        changedPhases
+            | (hasShortfall ? SHORTFALL_BIT : 0)
+            | (hasEndedSurge ? ENDED_SURGE_BIT : 0)
+            | (hasWholeWindow ? 0 : PARTIAL_WINDOWS_BIT));
     for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
       if (phase == 0 || (changedPhases & 1 << phase) != 0) {
         writer.writeByte(activity[phase]).writeByte(sampleCounts[phase]);
@@ -469,16 +499,21 @@ final class ActivityModel {
         .writeVarLong(idleTimeoutSeconds)
         .writeBoolean(wasRouted)
         .writeBoolean(wasTruncated)
-        .writeByte(dipScore);
+        .writeByte(dipScore)
+        .writeVarLong(unrecordedSeconds);
   }
 
-  /** Version 1 has one source for each address, and its volumes can be infinite or NaN. */
+  /**
+   * Version 1 has one source for each address, and its volumes can be infinite or NaN. Version 2
+   * has no {@link #unrecordedSeconds}.
+   */
   static ActivityModel readFrom(BinaryReader reader, int version) {
     ActivityModel model =
         new ActivityModel(
             new Source(StreamKey.readAddress(reader), version == 1 ? 0 : reader.readByte()));
     int changedPhases = reader.readVarInt() | 1;
     model.hasShortfall = (changedPhases & SHORTFALL_BIT) != 0;
+    model.hasWholeWindow = (changedPhases & PARTIAL_WINDOWS_BIT) == 0;
     model.hasEndedSurge = (changedPhases & ENDED_SURGE_BIT) != 0;
     for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
       boolean isChanged = (changedPhases & 1 << phase) != 0;
@@ -504,6 +539,7 @@ final class ActivityModel {
       model.wasTruncated = reader.readBoolean();
       model.dipScore = reader.readByte();
     }
+    model.unrecordedSeconds = version > 2 ? reader.readVarLong() : 0;
     return model;
   }
 }

@@ -101,7 +101,8 @@ final class CoverageBuilder {
                 >= 1;
     totals.hasWorkingSource |= !model.isSilent() && !model.isIdle();
     if (model.isSilent()) {
-      totals.silentMs = Math.min(totals.silentMs, model.idleSeconds * 1000L);
+      totals.silentMs =
+          Math.min(totals.silentMs, (model.idleSeconds + model.unrecordedSeconds) * 1000);
     }
   }
 

@@ -45,6 +45,13 @@ public final class CoverageEstimator {
     return counted;
   }
 
+  /** Adds the time between the checkpoint and the window, in which no message arrived. */
+  public void addIdleTime(long durationMs) {
+    for (ExporterState state : states.getStates()) {
+      state.models.forEach(model -> model.unrecordedSeconds += durationMs / 1000);
+    }
+  }
+
   /** Estimates the window's coverage from {@code tallies}, which are sorted by stream. */
   public WindowCoverage advance(
       WindowContext context, List<StreamTally> tallies, RemoteRecords remoteRecords) {
@@ -65,6 +72,7 @@ public final class CoverageEstimator {
     for (ExporterState state : states.getStates()) {
       for (PeerGroup.Peer source : state.sources) {
         checkContinuity(source.model(), source.observation());
+        source.model().learnOutageVolume(source.observation(), windowSecond);
         locateSource(source.model(), source.observation(), context, transit);
         exporters.add(source.model());
         observations.add(source.observation());
@@ -87,17 +95,18 @@ public final class CoverageEstimator {
     }
     idleRacks.correctForecasts(states.getStates(), remoteRecords.volumes);
     FabricTrend trend = FabricTrend.estimate(exporters, observations, windowSecond);
-    ShortHistory shortHistory = new ShortHistory(exporters, observations, trend);
     List<TailEstimate> tails = createTails(exporters, observations, windowSecond, trend);
     TailEstimate.fitAll(tails);
     HiddenLoss.estimateAll(exporters, observations, windowSecond);
 
-    CoverageBuilder builder = new CoverageBuilder(context.topology(), context.getMaintainedLinks());
+    int earlierIntervalSeconds = ShortHistory.findMedianInterval(exporters);
+    double[] measured = new double[exporters.size()];
+    double[] forecasts = new double[exporters.size()];
     for (int index = 0; index < exporters.size(); index++) {
       ActivityModel exporter = exporters.get(index);
       ExporterObservation observation = observations.get(index);
-      double measuredRecords = measureLoss(exporter, observation);
-      double forecastRecords =
+      measured[index] = measureLoss(exporter, observation);
+      forecasts[index] =
           observation.hiddenLossRecords
               + exporter.estimateOutageRecords(observation, windowSecond)
               + (observation.hiddenLossRecords > 0
@@ -105,7 +114,17 @@ public final class CoverageEstimator {
                   : tails.get(index).getMissingRecords());
       forecast.learnVolume(exporter, observation, exporter.isLearnable(windowSecond));
       exporter.learn(observation, tails.get(index), windowSecond);
-      forecastRecords += shortHistory.estimateRecords(exporter, observation, windowSecond);
+    }
+
+    ShortHistory shortHistory =
+        new ShortHistory(exporters, observations, trend, earlierIntervalSeconds);
+    CoverageBuilder builder = new CoverageBuilder(context.topology(), context.getMaintainedLinks());
+    for (int index = 0; index < exporters.size(); index++) {
+      ActivityModel exporter = exporters.get(index);
+      ExporterObservation observation = observations.get(index);
+      double measuredRecords = measured[index];
+      double forecastRecords =
+          forecasts[index] + shortHistory.estimateRecords(exporter, observation, windowSecond);
       if (observation.refusedRecordCount > 0) {
         // Refusals at the window's end also look like silence.
         forecastRecords =

@@ -1,5 +1,7 @@
 package io.waveline.coverage;
 
+import java.util.Arrays;
+
 /** One {@link Source}'s deliveries in one window, summed over its streams. */
 final class ExporterObservation {
   private static final double NEGLIGIBLE_LOSS_RATE = 0.01;
@@ -185,11 +187,24 @@ final class ExporterObservation {
     gapSeconds |= (2 << secondAfter) - (1 << Math.max(0, secondBefore));
   }
 
-  /** Divides {@code records} evenly among the seconds of a gap. */
+  /**
+   * Divides {@code records} among the seconds of a gap, so that their volumes become as even as
+   * possible. Requires the {@link #recordsBySecond} of the gap's stream.
+   */
   void addGapRecords(int secondBefore, int secondAfter, double records) {
     int firstSecond = Math.max(0, secondBefore);
+    // The level is the least mean of any set of seconds that takes all of the records.
+    double[] volumes = new double[secondAfter - firstSecond + 1];
+    Arrays.setAll(volumes, index -> getEmittedRecords(firstSecond + index));
+    Arrays.sort(volumes);
+    double sum = records;
+    double level = Double.POSITIVE_INFINITY;
+    for (int index = 0; index < volumes.length; index++) {
+      sum += volumes[index];
+      level = Math.min(level, sum / (index + 1));
+    }
     for (int second = firstSecond; second <= secondAfter; second++) {
-      gapRecords[second] += records / (secondAfter - firstSecond + 1);
+      gapRecords[second] += Math.max(0, level - getEmittedRecords(second));
     }
   }
 

@@ -25,7 +25,7 @@ final class ExporterStates {
    */
   private static final Section STREAMS = new Section("streams", 6);
 
-  private static final Section ACTIVITY = new Section("exporter_activity", 2);
+  private static final Section ACTIVITY = new Section("exporter_activity", 3);
   private static final Section RACKS = new Section("rack_traffic", 3);
 
   /** The usual size of an exporter in each section, rounded up. */

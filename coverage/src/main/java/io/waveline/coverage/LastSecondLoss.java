@@ -21,6 +21,13 @@ import java.util.stream.IntStream;
 final class LastSecondLoss {
   private static final int LAST_SECOND = ActivityModel.WINDOW_SECONDS - 1;
 
+  /** The share of a second whose loss makes a window incomplete. */
+  private static final double MIN_WIDESPREAD_SHARE =
+      ActivityModel.WINDOW_SECONDS * (1 - WindowCoverage.MIN_COMPLETE_COVERAGE);
+
+  /** A shortfall that decides the window's status needs less evidence than that of one source. */
+  private static final double MIN_WIDESPREAD_SCORE = 3;
+
   private record Shortfall(double expected, double records, double variance) {
     double getDispersion() {
       return variance / HiddenLoss.computeMinVariance(expected);
@@ -93,15 +100,18 @@ final class LastSecondLoss {
     double minScore =
         HiddenLoss.computeMinScore(
             shortfalls.stream().mapToDouble(shortfall -> Math.abs(shortfall.getScore() - median)));
-    Shortfall sum = computeShortfall(total, VolumeForecast.FLAT_PROFILE);
+    double[] delivered = new double[ActivityModel.WINDOW_SECONDS];
     double variance = 0;
     double baseVolume = 0;
     for (int index = 0; index < members.size(); index++) {
       variance += shortfalls.get(index).variance;
       baseVolume += members.get(index).model().baseVolume;
+      long[] own = members.get(index).observation().recordsBySecond;
+      Arrays.setAll(delivered, second -> delivered[second] + (double) own[second]);
     }
+    // Loss that begins in the last second leaves gaps too, which are part of the evidence.
     boolean isWidespread =
-        sum.records > HiddenLoss.MIN_STANDARD_SCORE * Math.sqrt(Math.max(sum.variance, variance))
+        (hasSignificantShortfall(total, variance) || hasSignificantShortfall(delivered, variance))
             && !isEndOfSurge(total, baseVolume);
     for (int index = 0; index < members.size(); index++) {
       Peer member = members.get(index);
@@ -112,6 +122,12 @@ final class LastSecondLoss {
                   || (shortfalls.get(index).getScore() > minScore
                       && !isEndOfSurge(volumes.get(index), member.model().baseVolume)));
     }
+  }
+
+  private static boolean hasSignificantShortfall(double[] volumes, double minVariance) {
+    Shortfall sum = computeShortfall(volumes, VolumeForecast.FLAT_PROFILE);
+    return sum.records > MIN_WIDESPREAD_SHARE * sum.expected
+        && sum.records > MIN_WIDESPREAD_SCORE * Math.sqrt(Math.max(sum.variance, minVariance));
   }
 
   private static boolean isEndOfSurge(double[] volumes, double baseVolume) {

@@ -18,11 +18,8 @@ record LostMessageSize(double meanSize, double sizeFactor) {
   /** The weight of a {@link #sizeFactor} of 1. */
   private static final int PRIOR_SAMPLE_COUNT = 20;
 
-  /**
-   * Sample gaps can understate the size, above all when loss begins. So they reduce it only if the
-   * window's {@link #sizeFactor} is below this, and only for the datagrams that they measure.
-   */
-  private static final double MAX_REDUCING_FACTOR = 0.5;
+  /** The {@link #sizeFactor} is below 1 only by what exceeds this many standard deviations. */
+  private static final double MIN_STANDARD_SCORE = 3;
 
   static LostMessageSize estimate(List<StreamTally> tallies) {
     double recordCount = 1;
@@ -41,7 +38,10 @@ record LostMessageSize(double meanSize, double sizeFactor) {
         expectedGapSamples += tally.getGapDatagrams() * tally.estimateRecordsPerMessage();
       }
     }
-    return new LostMessageSize(recordCount / messageCount, gapSamples / expectedGapSamples);
+    double meanSize = recordCount / messageCount;
+    double maxGapSamples = gapSamples + MIN_STANDARD_SCORE * Math.sqrt(meanSize * gapSamples);
+    return new LostMessageSize(
+        meanSize, Math.clamp(expectedGapSamples, gapSamples, maxGapSamples) / expectedGapSamples);
   }
 
   /** Returns the records in each of the {@code lostCount} messages that {@code tally} lacks. */
@@ -56,8 +56,8 @@ record LostMessageSize(double meanSize, double sizeFactor) {
     // A data source shows its part of a gap only with its next sample.
     double unmeasuredCount = Math.max(0, lostCount - tally.getGapDatagrams());
     double lostSize =
-        ((double) tally.gapSampleCount + unmeasuredCount * Math.max(1, sizeFactor) * size)
+        ((double) tally.gapSampleCount + unmeasuredCount * sizeFactor * size)
             / (tally.getGapDatagrams() + unmeasuredCount);
-    return sizeFactor < MAX_REDUCING_FACTOR ? lostSize : Math.max(size, lostSize);
+    return Math.max(lostSize, (double) tally.provenLostSampleCount / lostCount);
   }
 }

@@ -74,10 +74,7 @@ final class OutageEstimate {
     if (observation.getTailSecond() <= resumeSecond + 2) {
       return Double.POSITIVE_INFINITY;
     }
-    double maxVolume = 0;
-    for (int second = resumeSecond; second < WINDOW_SECONDS; second++) {
-      maxVolume = Math.max(maxVolume, observation.getEmittedRecords(second));
-    }
+    double maxVolume = findMaxLaterVolume();
     // A first second above all later ones is part of a surge, whose volume is unknown.
     double resumeRecords = observation.getEmittedRecords(resumeSecond);
     return resumeRecords
@@ -86,6 +83,26 @@ final class OutageEstimate {
         : resumeSecond * Math.max(maxVolume, model.recordsPerActiveSecond)
             + maxVolume
             - resumeRecords;
+  }
+
+  /**
+   * Returns the volume of the outage, or the highest one after it if that is lower and a whole
+   * second has arrived.
+   */
+  double measureVolume() {
+    return Math.min(
+        estimateGapVolume(),
+        observation.getTailSecond() <= resumeSecond + 2
+            ? Double.POSITIVE_INFINITY
+            : findMaxLaterVolume());
+  }
+
+  private double findMaxLaterVolume() {
+    double maxVolume = 0;
+    for (int second = resumeSecond; second < WINDOW_SECONDS; second++) {
+      maxVolume = Math.max(maxVolume, observation.getEmittedRecords(second));
+    }
+    return maxVolume;
   }
 
   /** Returns the mean records in an active second of the outage, or the base without a gap. */

@@ -20,27 +20,37 @@ final class ShortHistory {
   /** The seconds between two flushes of a source that has had only one. */
   private final int assumedIntervalSeconds;
 
+  /**
+   * Must follow {@link ActivityModel#learn} for all of {@code models}, since in a new cluster this
+   * window is all that shows their timers.
+   *
+   * @param earlierIntervalSeconds the result of {@link #findMedianInterval} before this window
+   */
   ShortHistory(
-      List<ActivityModel> models, List<ExporterObservation> observations, FabricTrend trend) {
+      List<ActivityModel> models,
+      List<ExporterObservation> observations,
+      FabricTrend trend,
+      int earlierIntervalSeconds) {
     this.trend = trend;
     isWindowEmpty = observations.stream().allMatch(source -> source.recordCount == 0);
     areMostSourcesContinuous =
         2 * models.stream().filter(model -> model.sendsContinuously(trend)).count() > models.size();
-    assumedIntervalSeconds = estimateInterval(models);
+    int intervalSeconds =
+        earlierIntervalSeconds > 0
+            ? Math.min(earlierIntervalSeconds, WINDOW_SECONDS)
+            : findMedianInterval(models);
+    assumedIntervalSeconds = intervalSeconds == 0 ? ActivityModel.CYCLE_SECONDS : intervalSeconds;
   }
 
-  /** Returns the median interval, but at most a window; a cycle while no source has one. */
-  private static int estimateInterval(List<ActivityModel> models) {
-    int median =
-        (int)
-            HiddenLoss.findMedian(
-                models.stream()
-                    .filter(ActivityModel::hasWholeCycle)
-                    .mapToDouble(ActivityModel::getIntervalSeconds));
-    return median == 0 ? ActivityModel.CYCLE_SECONDS : Math.min(median, WINDOW_SECONDS);
+  /** Returns the median seconds between two flushes, or 0 while no source has shown any. */
+  static int findMedianInterval(List<ActivityModel> models) {
+    return (int)
+        HiddenLoss.findMedian(
+            models.stream()
+                .filter(model -> model.hasWholeCycle() || model.hasPaused())
+                .mapToDouble(ActivityModel::getIntervalSeconds));
   }
 
-  /** Must follow {@link ActivityModel#learn}. */
   double estimateRecords(ActivityModel model, ExporterObservation observation, long windowSecond) {
     if (model.hasWholeCycle()) {
       return 0;

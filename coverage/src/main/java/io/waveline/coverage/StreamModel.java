@@ -1,6 +1,7 @@
 package io.waveline.coverage;
 
 import static io.waveline.coverage.ActivityModel.WINDOW_SECONDS;
+import static io.waveline.coverage.StreamTally.MAX_RANDOM_GAP_MESSAGES;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
@@ -14,9 +15,6 @@ final class StreamModel {
 
   /** A gap above this multiple of the stream's rate is a sequence reset, not loss. */
   private static final double MAX_RATE_FACTOR = 50;
-
-  /** A gap of more messages than this is an outage and does not enter the datagram loss rate. */
-  static final double MAX_RANDOM_GAP_MESSAGES = 16;
 
   private static final int MAX_REORDER_SECONDS = 5;
 
@@ -134,6 +132,9 @@ final class StreamModel {
                 hasSeparateCounters
                     ? (double) (gaps.leadingUnits() + gaps.innerUnits())
                     : sumGaps(tally, rule));
+    for (int second = 0; second < WINDOW_SECONDS; second++) {
+      observation.recordsBySecond[second] += tally.recordsBySecond[second];
+    }
     int previousSecond = unitsPerSecond > 0 ? lastSecond : 0;
     double earlierOutageRecords = observation.outageRecords;
     MissingUnits missing =
@@ -167,9 +168,6 @@ final class StreamModel {
         (isIrregular() || hasOtherUnit(rule)) && !hasSeparateCounters;
     observation.recordCount += tally.recordCount;
     observation.activeSeconds |= tally.activeSeconds;
-    for (int second = 0; second < WINDOW_SECONDS; second++) {
-      observation.recordsBySecond[second] += tally.recordsBySecond[second];
-    }
     observation.lostMessages +=
         Math.max(0, missing.random)
             / tally.estimateUnitsPerMessage(rule)

@@ -31,6 +31,9 @@ public final class StreamTally {
     }
   }
 
+  /** A gap of more messages than this is an outage and does not enter the datagram loss rate. */
+  public static final double MAX_RANDOM_GAP_MESSAGES = 16;
+
   /** Assumed size of a record that could not be decoded: the NetFlow v5 record. */
   private static final double UNDECODED_RECORD_BYTES = FlowMessage.UNDECODED_RECORD_BYTES;
 
@@ -62,6 +65,9 @@ public final class StreamTally {
   long gapSampleCount;
 
   private long gapDatagramUnits;
+
+  /** The skipped sample numbers that certainly lie in the gaps before this window's datagrams. */
+  long provenLostSampleCount;
 
   /** The records of sFlow datagrams that are probably new, but were refused as possible copies. */
   long refusedRecordCount;
@@ -135,6 +141,10 @@ public final class StreamTally {
   public void addSampleGap(SampleGap gap) {
     gapSampleCount += gap.sampleCount();
     gapDatagramUnits += gap.datagramUnits();
+  }
+
+  public void addProvenLostSamples(long sampleCount) {
+    provenLostSampleCount += sampleCount;
   }
 
   double getGapDatagrams() {
@@ -378,6 +388,7 @@ public final class StreamTally {
       sum.droppedSampleCount += tally.droppedSampleCount;
       sum.gapSampleCount += tally.gapSampleCount;
       sum.gapDatagramUnits += tally.gapDatagramUnits;
+      sum.provenLostSampleCount += tally.provenLostSampleCount;
       sum.refusedRecordCount += tally.refusedRecordCount;
       sum.recordCount += tally.recordCount;
       sum.undecodedBytes += tally.undecodedBytes;
@@ -424,6 +435,7 @@ public final class StreamTally {
         .writeVarLong(droppedSampleCount)
         .writeVarLong(gapSampleCount)
         .writeVarLong(gapDatagramUnits)
+        .writeVarLong(provenLostSampleCount)
         .writeVarLong(refusedRecordCount)
         .writeVarLong(undecodedBytes)
         .writeByte(activeSeconds)
@@ -447,6 +459,7 @@ public final class StreamTally {
 
     tally.gapSampleCount = reader.readVarLong();
     tally.gapDatagramUnits = reader.readVarLong();
+    tally.provenLostSampleCount = reader.readVarLong();
     tally.refusedRecordCount = reader.readVarLong();
     tally.undecodedBytes = reader.readVarLong();
     tally.activeSeconds = reader.readByte();

@@ -3,7 +3,6 @@ package io.waveline.coverage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.coverage.ExportGenerator.ExportStream;
 import io.waveline.coverage.StreamTally.SequenceUnit;
 import java.util.List;
@@ -217,10 +216,20 @@ class CoverageStatusTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "known-20", message = "windows with a wrong status")
   void countsTheLossOfRacksThatFlushOnlyOnceInTheFirstCycle() {
     ExportGenerator generator = createFabric(16, 0, 0);
     generator.streams.forEach(stream -> stream.recordRate = second -> second % 5 == 0 ? 500 : 0);
+    generator.streams.subList(0, 4).forEach(stream -> stream.addLoss(1, 1e9, 1));
+    generator.assertStatusIsRight(10);
+  }
+
+  /** A quarter of the racks are cut off after the cluster's first second. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void countsTheLossOfRacksThatFlushOnlyOnceInTheFirstWindow(int intervalSeconds) {
+    ExportGenerator generator = createFabric(16, 0, 0);
+    generator.streams.forEach(
+        stream -> stream.recordRate = second -> second % intervalSeconds == 0 ? 500 : 0);
     generator.streams.subList(0, 4).forEach(stream -> stream.addLoss(1, 1e9, 1));
     generator.assertStatusIsRight(10);
   }

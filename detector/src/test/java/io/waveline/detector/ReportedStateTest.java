@@ -3,7 +3,6 @@ package io.waveline.detector;
 import static io.waveline.detector.TestFabric.HEALTHY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.window.verdict.ExporterReport;
 import io.waveline.window.verdict.LinkExplanation;
@@ -27,7 +26,6 @@ class ReportedStateTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "console-8", message = "silence after the other exporters resume")
   void countsIdleWindowsInTheSilenceOfAnExporterThatDoesNotResume() {
     stopExportFor(48);
     fabric.isDelivered = true;

@@ -23,6 +23,11 @@ public record DropNotification(int ingressIfindex, int egressIfindex, int reason
         || reason == UNKNOWN_BUFFER_REASON;
   }
 
+  /** Returns whether the entry is no notification, but holds other data of its message. */
+  boolean isReserved() {
+    return SampleGap.isStatedBy(this) || SampleNumbers.areStatedBy(this);
+  }
+
   void encode(BinaryWriter writer) {
     writer.writeInt(ingressIfindex).writeInt(egressIfindex).writeInt(reason);
   }

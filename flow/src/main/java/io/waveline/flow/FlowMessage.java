@@ -249,6 +249,12 @@ public final class FlowMessage {
     return getProtocol() == ExportProtocol.SFLOW5 ? getShortfall() : 0;
   }
 
+  /** Returns the {@link SampleNumbers} of the records, or an empty array if none are stated. */
+  public int[] getSampleNumbers() {
+    return SampleNumbers.readEntries(
+        hasDropSection() ? readDropSection() : List.of(), getRecordCount());
+  }
+
   public SampleGap getSampleGap() {
     if (hasDropSection()) {
       for (DropNotification entry : readDropSection()) {
@@ -376,13 +382,16 @@ public final class FlowMessage {
 
   /**
    * Orders copies of one message; the least is the one that counts. It has the best {@link
-   * #compareDecodings decoding}, then the most exact count of dropped samples, then the earliest
-   * export time, then the lexicographically least bytes after the format version.
+   * #compareDecodings decoding}, then the most exact count of dropped samples, then sample numbers,
+   * then the earliest export time, then the lexicographically least bytes after the format version.
    */
   public int compareCopies(FlowMessage other) {
     int order = compareDecodings(other);
     if (order == 0) {
       order = Long.compare(rankDropCount(), other.rankDropCount());
+    }
+    if (order == 0 && getProtocol() == ExportProtocol.SFLOW5) {
+      order = Integer.compare(other.getSampleNumbers().length, getSampleNumbers().length);
     }
     if (order == 0) {
       order = Long.compare(getExportTimeMs(), other.getExportTimeMs());
@@ -452,7 +461,7 @@ public final class FlowMessage {
 
   public List<DropNotification> getDropNotifications() {
     return hasDropSection()
-        ? readDropSection().stream().filter(entry -> !SampleGap.isStatedBy(entry)).toList()
+        ? readDropSection().stream().filter(entry -> !entry.isReserved()).toList()
         : List.of();
   }
 

@@ -2,6 +2,7 @@ package io.waveline.flow;
 
 import io.waveline.common.IpAddress;
 import io.waveline.common.LittleEndian;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -77,9 +78,9 @@ public final class FlowMessageWriter {
     return this;
   }
 
-  /** Adds a drop notification, unless its reason is the reserved one. A message holds 65534. */
+  /** Adds a drop notification, unless its reason is reserved. A message holds at most 65535. */
   public FlowMessageWriter addDropNotification(DropNotification notification) {
-    if (!SampleGap.isStatedBy(notification)) {
+    if (!notification.isReserved()) {
       drops.add(notification);
     }
     return this;
@@ -122,11 +123,9 @@ public final class FlowMessageWriter {
     return this;
   }
 
-  /** States the message's only sample gap, unless {@code gap} is empty. */
-  public FlowMessageWriter addSampleGap(SampleGap gap) {
-    if (gap.datagramUnits() > 0) {
-      drops.add(gap.toEntry());
-    }
+  /** States the {@link SampleNumbers} of all of the message's records, in their order. */
+  public FlowMessageWriter addSampleNumbers(IntList numbers) {
+    SampleNumbers.addEntries(numbers, drops);
     return this;
   }
 

@@ -1,12 +1,13 @@
 package io.waveline.flow;
 
 /**
- * What the sequence numbers of an sFlow datagram's samples show of the datagrams that its receiver
- * missed. Another receiver may have those, so only the ratio of the two values describes the loss.
+ * What the sequence numbers of an sFlow agent's samples show of its lost datagrams. A data source
+ * shows its part of a loss only with its next sample, so the ratio of the two values is the size of
+ * a lost datagram. Relays of analysis version 12 state it for the datagrams that they missed.
  *
- * @param sampleCount the samples that are missing before those of this datagram
- * @param datagramUnits the missed datagrams that had them, in {@link #UNITS_PER_DATAGRAM}. Each
- *     counts with the share of the agent's samples that this datagram's data sources take
+ * @param sampleCount the samples that the numbers have skipped
+ * @param datagramUnits the lost datagrams that had them, in {@link #UNITS_PER_DATAGRAM}. Each
+ *     counts with the share of the agent's samples that the data sources take
  */
 public record SampleGap(int sampleCount, int datagramUnits) {
   public static final int UNITS_PER_DATAGRAM = 1024;
@@ -22,9 +23,7 @@ public record SampleGap(int sampleCount, int datagramUnits) {
   public static SampleGap of(double sampleCount, double datagramCount) {
     double units = Math.ceil(datagramCount * UNITS_PER_DATAGRAM);
     double divisor = Math.max(1, Math.max(sampleCount, units) / Integer.MAX_VALUE);
-    return units == 0
-        ? NONE
-        : new SampleGap((int) (sampleCount / divisor), (int) (units / divisor));
+    return new SampleGap((int) (sampleCount / divisor), (int) (units / divisor));
   }
 
   static boolean isStatedBy(DropNotification entry) {
@@ -34,9 +33,5 @@ public record SampleGap(int sampleCount, int datagramUnits) {
   static SampleGap fromEntry(DropNotification entry) {
     return new SampleGap(
         entry.ingressIfindex() & Integer.MAX_VALUE, entry.egressIfindex() & Integer.MAX_VALUE);
-  }
-
-  DropNotification toEntry() {
-    return new DropNotification(sampleCount, datagramUnits, RESERVED_REASON);
   }
 }

@@ -159,27 +159,24 @@ class SflowDecodingTest {
     assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast())).isNegative();
   }
 
-  /** Each datagram has five samples, and the tenth is lost. */
   @ParameterizedTest
-  @CsvSource({"5, 5, 1024", "1, 0, 0", "0, 0, 0"})
-  void statesASampleGapOnlyIfTheSamplesAreNumberedConsecutively(
-      int firstNumberStep, int sampleCount, int datagramUnits) {
-    for (int sequence : new int[] {1, 2, 3, 4, 5, 6, 7, 8, 9, 11}) {
-      byte[] datagram = encode(4, 5, 1, 0x0a000001, 0, sequence, 1000L * sequence, 5);
-      for (int index = 0; index < 5; index++) {
-        datagram =
-            concat(
-                datagram,
-                buildSflowStructure(
-                    1,
-                    encode(
-                        4, 100L + (long) firstNumberStep * sequence + index, 7, 1, 0, 0, 7, 8, 0)));
-      }
-      admission.accept(createDatagram(NOW_US, datagram));
+  @ValueSource(ints = {1, 3, 5})
+  void statesTheSourceAndTheNumberOfEachSample(int sampleCount) {
+    byte[] datagram = encode(4, 5, 1, 0x0a000001, 0, 1, 1000, sampleCount);
+    for (int index = 0; index < sampleCount; index++) {
+      datagram =
+          concat(
+              datagram,
+              buildSflowStructure(
+                  1, encode(4, 32_766L + index, 65_535L - index, 1, 0, 0, 7, 8, 0)));
     }
+    admission.accept(createDatagram(NOW_US, datagram));
 
-    assertThat(sink.messages.getLast().getSampleGap())
-        .isEqualTo(new SampleGap(sampleCount, datagramUnits));
+    int[] numbers = sink.messages.getLast().getSampleNumbers();
+    assertThat(Arrays.stream(numbers).map(SampleNumbers::getSource))
+        .isEqualTo(List.of(65_535, 65_534, 65_533, 65_532, 65_531).subList(0, sampleCount));
+    assertThat(Arrays.stream(numbers).map(SampleNumbers::getSequence))
+        .isEqualTo(List.of(16_382, 16_383, 0, 1, 2).subList(0, sampleCount));
     assertThat(sink.messages.getLast().getDropNotifications()).isEmpty();
     // During a rolling upgrade, analyzers refuse a batch that has any later version.
     assertThat((int) sink.messages.getLast().toByteArray()[0]).as("version").isBetween(2, 6);

@@ -126,12 +126,14 @@ final class Deduplicator {
               .mapToObj(index -> agent.readMessage(getMessage(index), historyId))
               .toList();
       Novelty[] novelties = agent.admitWindow(datagrams);
+      SampleSequences samples = history.decodeSamples(domain.key);
       IntOpenHashSet countedIndexes = new IntOpenHashSet();
       long refusedRecordCount = 0;
       for (int position = 0; position < indexes.length; position++) {
         FlowMessage message = getMessage(indexes[position]);
         if (novelties[position] == Novelty.NEW) {
           countedIndexes.add(indexes[position]);
+          samples.addDatagram(message);
           sflowMessages.addMessage(message, domain.exporterSwitch);
         } else {
           sum = addHash(sum, message, -1);
@@ -148,9 +150,11 @@ final class Deduplicator {
         }
       }
       history.putLimitedAgent(domain.key, agent, context.getEndMs(), changedAgents);
+      changedAgents.putSamples(domain.key, samples);
       // An sFlow domain has at most one tally.
       for (StreamTally tally : domain.computeTallies(countedIndexes::contains)) {
         tally.addRefusedRecords(refusedRecordCount);
+        samples.finishWindow(tally);
         tallies.add(tally);
       }
       sampleRecords(domain, countedIndexes::contains, remoteRecords);

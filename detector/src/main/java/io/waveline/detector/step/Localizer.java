@@ -40,7 +40,6 @@ public final class Localizer {
   private final Parallelism parallelism;
   private final BinaryWriter digestInput = new BinaryWriter();
   private final byte[] previousCheckpoint;
-  private final long checkpointEndMs;
 
   /** The consecutive windows without a message before this one, or with it once that is known. */
   private int emptyWindowCount;
@@ -67,7 +66,6 @@ public final class Localizer {
         previousCheckpoint.length == 0
             ? new Checkpoint(context.startMs())
             : Checkpoint.decode(previousCheckpoint);
-    checkpointEndMs = previous.getEndMs();
     emptyWindowCount =
         previous.readSection(IdleWindows.SECTION, BinaryReader::readVarInt).orElse(0);
     if (previous.getEndMs() != context.startMs()
@@ -84,6 +82,7 @@ public final class Localizer {
             Map::entry);
     detector = decoded.getKey();
     coverageEstimator = decoded.getValue();
+    coverageEstimator.addIdleTime(Math.max(0, context.startMs() - previous.getEndMs()));
     sflowHistory = SflowHistory.readCheckpoint(previous, coverageEstimator);
 
     BinaryWriter writer =
@@ -191,10 +190,8 @@ public final class Localizer {
     if (emptyWindowCount > IdleWindows.EMPTY_WINDOWS_BEFORE_IDLE
         && detection.alarmChanges().isEmpty()
         && !context.hasNewTopology()) {
-      // The checkpoint's state gives the verdict of the first idle window.
       return new WindowResult(
-          createVerdict(IdleWindows.createLine(checkpointEndMs), coverage, detection)
-              .withWindow(IdleWindows.createLine(context.startMs())),
+          createVerdict(IdleWindows.createLine(context.startMs()), coverage, detection),
           previousCheckpoint,
           rejected);
     }

@@ -14,12 +14,15 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The encoded {@link AgentLeases} of sFlow sub-agents. sFlow has no export time, so two relays may
- * assign one datagram to different windows; only the first of these counts it. The worker that has
- * an agent's datagrams advances its leases, and the localizer only stores them.
+ * The encoded {@link AgentLeases} and {@link SampleSequences} of sFlow sub-agents. sFlow has no
+ * export time, so two relays may assign one datagram to different windows; only the first of these
+ * counts it. The worker that has an agent's datagrams advances its leases, and the localizer only
+ * stores them.
  */
 final class SflowHistory {
-  private static final Section SECTION = new Section("sflow_history", 4);
+  private static final Section SECTION = new Section("sflow_history", 5);
+
+  private static final int FIRST_VERSION_WITH_SAMPLES = 5;
 
   /** Shared by all agents, at about 8 bytes each. */
   private static final int RECENT_HASH_BUDGET = 1 << 16;
@@ -38,7 +41,8 @@ final class SflowHistory {
   private static final int MAX_AGENT_COUNT = 1 << 19;
 
   @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
-  private record Entry(long endMs, boolean needsMoreHashes, int agedCount, byte[] encoded) {}
+  private record Entry(
+      long endMs, boolean needsMoreHashes, int agedCount, byte[] encoded, byte[] samples) {}
 
   private final NavigableMap<StreamKey, Entry> agents = new TreeMap<>();
 
@@ -60,8 +64,8 @@ final class SflowHistory {
         .readAnyVersion(
             SECTION,
             (reader, version) ->
-                version == SECTION.version()
-                    ? readFrom(reader, _ -> true)
+                version > SflowMigration.FIRST_VERSION_WITH_LEASES
+                    ? readFrom(reader, version, _ -> true)
                     : version == SflowMigration.FIRST_VERSION_WITH_LEASES
                         ? SflowMigration.readLeases(reader)
                         : SflowMigration.readEpochs(reader, endMs))
@@ -70,12 +74,21 @@ final class SflowHistory {
 
   /** Retains only the agents that {@code isNeeded} accepts. */
   static SflowHistory readFrom(BinaryReader reader, Predicate<StreamKey> isNeeded) {
+    return readFrom(reader, SECTION.version(), isNeeded);
+  }
+
+  private static SflowHistory readFrom(
+      BinaryReader reader, int version, Predicate<StreamKey> isNeeded) {
     SflowHistory history = new SflowHistory();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       StreamKey key = StreamKey.readFrom(reader);
       Entry entry =
           new Entry(
-              reader.readVarLong(), reader.readBoolean(), reader.readVarInt(), reader.readBytes());
+              reader.readVarLong(),
+              reader.readBoolean(),
+              reader.readVarInt(),
+              reader.readBytes(),
+              version < FIRST_VERSION_WITH_SAMPLES ? new byte[0] : reader.readBytes());
       if (isNeeded.test(key)) {
         history.agents.put(key, entry);
       }
@@ -90,17 +103,39 @@ final class SflowHistory {
   }
 
   void putAgent(StreamKey key, AgentLeases agent) {
-    putEntry(key, createEntry(agent, 0));
+    putEntry(key, createEntry(agent, 0, new byte[0]));
+  }
+
+  SampleSequences decodeSamples(StreamKey key) {
+    return SampleSequences.decode(getSamples(key));
+  }
+
+  private byte[] getSamples(StreamKey key) {
+    Entry entry = agents.get(key);
+    return entry == null ? new byte[0] : entry.samples;
+  }
+
+  /** Must follow {@link #putLimitedAgent}. */
+  void putSamples(StreamKey key, SampleSequences samples) {
+    agents.computeIfPresent(
+        key,
+        (_, entry) ->
+            new Entry(
+                entry.endMs,
+                entry.needsMoreHashes,
+                entry.agedCount,
+                entry.encoded,
+                samples.encode()));
   }
 
   /** Puts {@code agent} into {@code changes}, with the hashes that this history has room for. */
   void putLimitedAgent(StreamKey key, AgentLeases agent, long nowMs, SflowHistory changes) {
     int agedCount = agent.limitSize(getRecentCount(agent), getAgedLimit(key), nowMs);
-    changes.putEntry(key, createEntry(agent, agedCount));
+    changes.putEntry(key, createEntry(agent, agedCount, getSamples(key)));
   }
 
-  private static Entry createEntry(AgentLeases agent, int agedCount) {
-    return new Entry(agent.getEndMs(), agent.needsMoreHashes(), agedCount, agent.encode());
+  private static Entry createEntry(AgentLeases agent, int agedCount, byte[] samples) {
+    return new Entry(agent.getEndMs(), agent.needsMoreHashes(), agedCount, agent.encode(), samples);
   }
 
   /** An agent gets an equal share, or what it has and an equal share of the unused budget. */
@@ -182,7 +217,8 @@ final class SflowHistory {
               .writeVarLong(entry.getValue().endMs)
               .writeBoolean(entry.getValue().needsMoreHashes)
               .writeVarLong(entry.getValue().agedCount)
-              .writeBytes(entry.getValue().encoded);
+              .writeBytes(entry.getValue().encoded)
+              .writeBytes(entry.getValue().samples);
         });
   }
 }

@@ -64,6 +64,22 @@ class SflowMigrationTest {
         .containsExactly(Novelty.UNKNOWN, Novelty.COPY, Novelty.NEW);
   }
 
+  @Test
+  void readsVersion4OfTheSection() {
+    AgentLeases agent = new AgentLeases();
+    var _ = agent.admitWindow(List.of(createDatagram(0, 7)));
+    Checkpoint checkpoint = new Checkpoint(END_MS);
+    checkpoint.writeSection(
+        new Section("sflow_history", 4),
+        writer -> {
+          KEY.writeTo(writer.writeVarLong(1));
+          writer.writeVarLong(END_MS).writeBoolean(true).writeVarLong(1).writeBytes(agent.encode());
+        });
+
+    assertThat(admitWindow(checkpoint, createDatagram(0, 7), createDatagram(0, 8)))
+        .containsExactly(Novelty.COPY, Novelty.NEW);
+  }
+
   private static Novelty[] admitWindow(Checkpoint checkpoint, SflowDatagram... datagrams) {
     return SflowHistory.readCheckpoint(checkpoint, new CoverageEstimator())
         .decodeAgent(KEY)

@@ -134,6 +134,7 @@ class TrueCoverageTest {
     "SFLOW_WITH_SHARED_DROPS, DROPPED_SAMPLES, 0.01, 16, 48, ONE_COPY, NONE",
     "SFLOW, FULL_DATAGRAMS, 0, 8, 1, ONE_COPY, NONE",
     "SFLOW, FULL_DATAGRAMS, 0, 8, 48, LOSSY_RELAY_PAIR, NONE",
+    "SFLOW, FULL_DATAGRAMS, 0, 8, 500, LOSSY_RELAY_PAIR, NONE",
     "IPFIX, ALTERNATE, 0, 4, 1, ONE_COPY, NONE",
     "IPFIX, ALL_RECORDS, 0, 4, 1, ONE_COPY, NONE",
     "NETFLOW9, ALL_RECORDS, 0, 4, 1, ONE_COPY, NONE",
@@ -182,6 +183,9 @@ class TrueCoverageTest {
     "SFLOW, SHARED_COUNTER, 0, 4, false",
     "SFLOW, SHARED_COUNTER, 0.01, 4, false",
     "SFLOW, SHARED_COUNTER, 0.1, 4, false",
+    "SFLOW, CONSTANT_SAMPLE_NUMBERS, 0.01, 4, false",
+    "SFLOW, CONSTANT_SAMPLE_NUMBERS, 0.1, 4, false",
+    "SFLOW, SHARED_SAMPLE_NUMBERS, 0.01, 4, false",
     "IPFIX, NUMBERS_COUNT_BYTES, 0, 1, true",
     "NETFLOW9, NUMBERS_COUNT_BYTES, 0, 1, true",
     "IPFIX, TEN_NUMBERS_PER_RECORD, 0, 1, false",
@@ -222,14 +226,45 @@ class TrueCoverageTest {
 
   /** Scenarios that further seeds have found. */
   @ParameterizedTest
-  @ValueSource(longs = {1_093, 1_238, 1_646})
+  @ValueSource(longs = {1_093, 1_238, 1_646, 10_006, 10_273})
   void statusIsRightInAScenarioThatOnceFailed(long seed) throws MalformedDatagramException {
     statusIsRightInARandomScenario(seed);
   }
 
-  /** The datagrams that only one relay missed dilute the measured size of the lost ones. */
+  @ParameterizedTest
+  @ValueSource(longs = {10_230, 10_357, 10_529, 10_669})
+  void statusIsRightInAScenarioWithBurstyPortsThatOnceFailed(long seed)
+      throws MalformedDatagramException {
+    statusIsRightInARandomScenarioWithBurstyPorts(seed);
+  }
+
+  /** A relay's full socket drops {@code lostCount} datagrams, which are larger than the others. */
+  @ParameterizedTest
+  @CsvSource({"IPFIX, 5", "IPFIX, 40", "NETFLOW5, 40", "SFLOW, 5", "SFLOW, 40"})
+  void reportsEachRecordOfABurstThatASocketDrops(Format format, int lostCount)
+      throws MalformedDatagramException {
+    StarFabric fabric = new StarFabric(2);
+    WireExporter exporter = new WireExporter(format, 0, 4, START_MS - 86_400_000, new Random(1));
+    deliverDatagram(exporter.encodeDatagram(START_MS, 0), 0, START_MS, 0);
+    for (int index = 0; index < 1_000; index++) {
+      long timeMs = START_MS + 5L * index;
+      boolean isDropped = index >= 450 && index < 450 + lostCount;
+      byte[] payload = exporter.encodeDatagram(timeMs, isDropped ? FULL_SIZE : 6);
+      if (!isDropped) {
+        deliverDatagram(payload, 0, timeMs, 0);
+      }
+    }
+
+    WindowResult result =
+        WindowAnalyzer.analyze(fabric.createContext(0, fabric), new byte[0], messages);
+
+    // The forecast of the last second adds to the measured loss.
+    assertThat(result.verdict().exporters().missingRecordCount())
+        .isBetween((long) FULL_SIZE * lostCount, 6L * FULL_SIZE * lostCount / 5);
+  }
+
+  /** The datagrams that only one relay missed say nothing of the size of the lost ones. */
   @Test
-  @ExpectedFailure(bug = "relay-7", message = "5: 0.95")
   void statusIsRightWhenBothRelaysBeginToLoseTheFullDatagrams() throws MalformedDatagramException {
     assertStatusIsRightAtOnset(
         Loss.FULL_DATAGRAMS, 8, 15_000, 30_000, Delivery.LOSSY_RELAY_PAIR, 2_048);
@@ -243,21 +278,43 @@ class TrueCoverageTest {
         Loss.ALTERNATE, EXPORTER_COUNT, 28_600, 29_300, Delivery.ONE_COPY, seed);
   }
 
-  /** The ports that recur first after a gap understate the size of the lost datagrams. */
+  @ParameterizedTest
+  @ValueSource(longs = {20_137, 20_162, 20_270})
+  void statusIsRightWhenHalfOfTheAgentsAreCutOffInTheLastSecond(long seed)
+      throws MalformedDatagramException {
+    assertStatusIsRightAtOnset(Loss.ALL_RECORDS, 8, 29_000, 29_400, Delivery.ONE_COPY, seed);
+  }
+
+  /**
+   * Of 340 records that half of the agents lose in the last second, chance replaces 117, which
+   * leaves a dip of under 5% of the window.
+   */
   @Test
-  @ExpectedFailure(bug = "export-1", message = "5: 0.95")
+  @ExpectedFailure(bug = "last-second-cut", message = "5: 1.0")
+  void statusIsRightWhenChanceHidesACutInTheLastSecond() throws MalformedDatagramException {
+    statusIsRightInARandomScenario(10_561);
+  }
+
+  /** The lost datagrams have 4 records on average, and the delivered ones 3. */
+  @Test
+  @ExpectedFailure(bug = "netflow9-lost-size", message = "13: 0.95")
+  void statusIsRightWhenTheLostNetflow9DatagramsAreLargerByChance()
+      throws MalformedDatagramException {
+    statusIsRightInARandomScenario(2_217);
+  }
+
+  /** The ports that recur first after a gap have no larger share of it than the others. */
+  @Test
   void statusIsRightWhenFewPortsRecurAfterSflowLossBegins() throws MalformedDatagramException {
     statusIsRightWhenSflowLossBeginsInTheLastSeconds(2_195);
   }
 
   @Test
-  @ExpectedFailure(bug = "relay-7", message = "7: 0.92")
   void statusIsRightWhenARelayPairLosesOnlySmallDatagrams() throws MalformedDatagramException {
     statusIsRightInARandomScenario(2_201);
   }
 
   @Test
-  @ExpectedFailure(bug = "netflow-burst-restart", message = "11: 0.95")
   void statusIsRightWhenNetflow9LosesBurstsAfterARestart() throws MalformedDatagramException {
     statusIsRightInARandomScenario(2_264);
   }

@@ -42,7 +42,10 @@ final class WireExporter {
     TEN_NUMBERS_PER_RECORD,
     TEN_NUMBERS_PER_MESSAGE,
     /** The numbers count records, but omit one in 30% of the messages. */
-    NUMBERS_OMIT_RECORDS
+    NUMBERS_OMIT_RECORDS,
+    CONSTANT_SAMPLE_NUMBERS,
+    /** All sFlow ports take their samples' numbers from one counter. */
+    SHARED_SAMPLE_NUMBERS
   }
 
   private final Format format;
@@ -169,6 +172,12 @@ final class WireExporter {
     // Each sub-agent has its own data sources.
     int port = variant == Variant.SHARED_COUNTER ? takeSample(domain) : takeSample();
     int drops = format == Format.SFLOW ? dropCounts[port] : totalDropCount;
+    int sampleSequence =
+        switch (variant) {
+          case CONSTANT_SAMPLE_NUMBERS -> 0;
+          case SHARED_SAMPLE_NUMBERS -> ++sampleSequences[0];
+          default -> ++sampleSequences[port];
+        };
     byte[] frame =
         buildEthernet(
             0x0800,
@@ -177,7 +186,7 @@ final class WireExporter {
             encode(4, 1, 1, 0x5010ffff, 0));
     return buildSflowStructure(
         1,
-        encode(4, ++sampleSequences[port], port + 1, SAMPLING_INTERVAL, samplePools[port], drops),
+        encode(4, sampleSequence, port + 1, SAMPLING_INTERVAL, samplePools[port], drops),
         encode(4, 1, 2, 1),
         buildSflowStructure(1, encode(4, 1, 1518, 4, frame.length), frame));
   }

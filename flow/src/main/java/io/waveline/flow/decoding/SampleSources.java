@@ -25,17 +25,11 @@ final class SampleSources {
 
     /** The highest {@code drops} of the agent. */
     int agentDrops;
-
-    // The state of SampleGaps.
-    int restartCount;
-    int missedDatagramCount;
-    int agentSampleCount;
   }
 
   /** One sub-agent. */
   static final class Agent {
     final SampleDrops drops = new SampleDrops();
-    final SampleGaps gaps = new SampleGaps();
     private final Long2ObjectOpenHashMap<Source> sources = new Long2ObjectOpenHashMap<>(2);
   }
 

@@ -10,6 +10,9 @@ import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.PacketHeaders;
+import io.waveline.flow.SampleNumbers;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
@@ -50,6 +53,7 @@ final class Sflow5Decoder {
   private final SampledHeaderReader headerReader = new SampledHeaderReader();
   private final FlowRecord record = new FlowRecord();
   private final SampleSources sources = new SampleSources();
+  private final IntList sampleNumbers = new IntArrayList();
 
   private SampleSources.Agent agent = new SampleSources.Agent();
   private long droppedSampleCount;
@@ -88,6 +92,7 @@ final class Sflow5Decoder {
             });
 
     droppedSampleCount = 0;
+    sampleNumbers.clear();
     hasUnreadableSample = false;
     long addressHash =
         Hashing.komihash5_0().hashBytesToLong(data, addressOffset, position - addressOffset);
@@ -97,7 +102,6 @@ final class Sflow5Decoder {
     agent =
         sources.getAgent(
             SessionTable.computeKey(datagram, ExportProtocol.SFLOW5, subAgent, 0) + addressHash);
-    agent.gaps.startDatagram((int) sequence, (int) uptimeMs);
     writer.start(
         ExportProtocol.SFLOW5,
         datagram.sourceHigh,
@@ -133,7 +137,7 @@ final class Sflow5Decoder {
           datagram.getSourceAddress(),
           "a sampled header is missing, truncated or of an unsupported protocol, so its load cannot be traced; sample at least 128 bytes of Ethernet frames");
     }
-    writer.addSampleGap(agent.gaps.getGap());
+    writer.addSampleNumbers(sampleNumbers);
     return writer.finish(
         FlowMessageWriter.hashPayload(data, datagram.offset, datagram.length),
         1,
@@ -199,7 +203,8 @@ final class Sflow5Decoder {
             : BigEndian.getUnsignedInt(data, offset + 4);
     int rateOffset = offset + 4 + width;
     record.samplingInterval = Math.max(0, BigEndian.getInt(data, rateOffset));
-    countMissingSamples(
+    sampleNumbers.add(SampleNumbers.encodeNumber(sourceId, BigEndian.getInt(data, offset)));
+    countDroppedSamples(
         sources.getSource(agent, sourceId),
         new SampleSources.Counters(
             BigEndian.getInt(data, offset),
@@ -218,15 +223,13 @@ final class Sflow5Decoder {
     }
   }
 
-  private void countMissingSamples(SampleSources.Source source, SampleSources.Counters sample) {
+  private void countDroppedSamples(SampleSources.Source source, SampleSources.Counters sample) {
     if (source.hasSample && sample.isObsoletedBy(source.counters)) {
       // Another copy, or a later datagram, has stated its drops.
       writer.markDropCountPartial();
-      agent.gaps.addRepeatedSample();
       return;
     }
     int dropCount = agent.drops.countNewDrops(source, sample, record.samplingInterval);
-    agent.gaps.addSample(source, sample.sequence());
     source.counters = sample;
     source.hasSample = true;
     if (dropCount == SampleDrops.UNKNOWN) {
