@@ -9,3 +9,5 @@
 **Test.** `RedundantCablesTest.raisesNoAlarmForAShaperOnOneInterfaceOfAHost`.
 
 **Cost.** A reduced rate on one cable of a host needs the port's speed for an alarm.
+
+**Still open.** A policer or a NIC that drops the packets of one interface has the records of a lossy cable. `RedundantCablesTest.raisesNoAlarmForAPolicerOnOneInterfaceOfAHost` is expected to fail.

@@ -9,7 +9,7 @@ All four need bundles and another event. The first was found in calibration, the
 | `sampled-real-fabric:404721` and `414721` | A member of a lossy bundle | Four links had the same flows, yet one led by 34 nats. Its stored ratio predated later causes and the last background fit, while its rivals were fitted anew | Both sides of a margin are fitted in the same state | `LossExplainerTest` |
 | `sampled-real-fabric:400721` | A member that was silent in one direction | A drain two hops away removed most of a bundle's traffic, and all of the rest took the other member. The rule assumed that only a fault silences one direction | The rule is gone. An alarm needs connection attempts | `SampledCablesTest` |
 
-After the fixes, these runs have no false alarm. In the first, the six true alarms came in the same windows as before. The last still has an advisory on the healthy member.
+After the fixes, these runs have no false alarm. In the first, the six true alarms came in the same windows as before. The last still had an advisory on the healthy member; see [known-53](known-53-member-after-distant-drain.md).
 
 ## Options for the link in series
 

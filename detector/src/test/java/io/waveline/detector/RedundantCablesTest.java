@@ -13,6 +13,7 @@ import io.waveline.window.verdict.InputProblem;
 import io.waveline.window.verdict.UnmonitoredLinks;
 import io.waveline.window.verdict.Verdict;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,6 +194,24 @@ final class RedundantCablesTest {
 
     assertThat(fabric.listAlarmChanges()).as("alarms of a healthy cable").isEmpty();
     assertThat(fabric.listAdvisories()).containsExactly("SUSPECTED_FAULT [h7-1]");
+  }
+
+  /** A cable that loses packets in one direction has the same records. */
+  @Test
+  @ExpectedFailure(bug = "known-44", message = "alarms of a healthy cable")
+  void raisesNoAlarmForAPolicerOnOneInterfaceOfAHost() {
+    Random random = new Random(1);
+    RedundantFabric fabric = new RedundantFabric(2).runWindows(HEALTHY_WINDOWS, HEALTHY);
+
+    fabric.runUntilAlarmChange(
+        flow ->
+            flow.durationMs +=
+                flow.data.links().getFirst().startsWith("h7-1")
+                        && random.nextDouble() > Math.exp(-2e-6 * flow.octets)
+                    ? 200
+                    : 0);
+
+    assertThat(fabric.listAlarmChanges()).as("alarms of a healthy cable").isEmpty();
   }
 
   private static AlarmChange getFirstAlarm(RedundantFabric fabric) {

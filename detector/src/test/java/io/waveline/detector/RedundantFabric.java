@@ -147,6 +147,19 @@ final class RedundantFabric {
     };
   }
 
+  /** Routes around the cables that match {@code pattern} in the feed, but not in the fabric. */
+  void withdrawRoutes(String pattern) {
+    IntStream.range(0, previousTopology.getLinkCount())
+        .mapToObj(previousTopology::getLinkId)
+        .filter(id -> id.matches(pattern))
+        .forEach(unlistedLinks::add);
+    long timeMs =
+        AnalysisSettings.DEFAULT.getRoutingToMs(getWindowStartMs() - Windows.LENGTH_MS) + 1;
+    history.apply(
+        RouteBatch.of(new ShortestPathRoutes(createTopology()).deriveUpdates(timeMs), timeMs));
+    unlistedLinks.removeIf(id -> id.matches(pattern));
+  }
+
   long getWindowStartMs() {
     return START_MS + verdicts.size() * Windows.LENGTH_MS;
   }

@@ -8,6 +8,7 @@ import io.waveline.detector.RedundantFabric.Flow;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,13 +145,23 @@ final class SampledCablesTest {
         .contains("t3-s0-0");
   }
 
-  /** A distant drain has moved the flows of one direction, and no flow is impaired. */
+  /**
+   * Three of the four remote leaves stop using the spine, and correlated hashes give all remaining
+   * flows to the other member. Without the drain, {@link
+   * #silenceOfOneDirectionOfAMemberRaisesNoAlarm} has an advisory.
+   */
   @Test
-  @ExpectedFailure(bug = "known-53", message = "advisories of a healthy member")
-  void memberThatLosesTheTrafficOfOneDirectionGetsNoAdvisory() {
-    fabric
-        .runWindows(HEALTHY_WINDOWS, HEALTHY)
-        .runWindows(12, flow -> flow.isExported = !flow.crossesLink("t3-s0-0 down"));
+  void memberThatLosesTheTrafficOfOneDirectionToADistantDrainGetsNoAdvisory() {
+    String drainedLinks = "t[014]-s0-.*";
+    fabric.flowsPerWindow = 2800;
+    fabric.runWindows(HEALTHY_WINDOWS, HEALTHY).withdrawRoutes(drainedLinks);
+
+    fabric.runWindows(
+        12,
+        flow ->
+            flow.isExported =
+                !flow.crossesLink("t3-s0-0 down")
+                    && Stream.of("t0-s0", "t1-s0", "t4-s0").noneMatch(flow::crossesLink));
 
     assertThat(fabric.listAdvisories()).as("advisories of a healthy member").isEmpty();
   }

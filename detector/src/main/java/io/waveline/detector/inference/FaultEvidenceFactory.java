@@ -3,6 +3,7 @@ package io.waveline.detector.inference;
 import io.waveline.common.Windows;
 import io.waveline.detector.attribution.Attribution;
 import io.waveline.detector.attribution.causes.LinkFault;
+import io.waveline.detector.attribution.causes.Outage;
 import io.waveline.detector.attribution.causes.QueueLoss;
 import io.waveline.detector.attribution.model.Impairment;
 import io.waveline.detector.attribution.model.Parameter;
@@ -226,7 +227,8 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
             impairment.getValue(Parameter.TIMEOUT_RATE),
             fault.getSymptom() == Symptom.LOSS ? QueueLoss.computeHeavyLossEvidence(fault) : 0,
             isHostLink ? QueueLoss.computeBackoffEvidence(fault) : 0,
-            fault.hasDistinctTimeouts()),
+            fault.hasDistinctTimeouts(),
+            Outage.isDistinct(fault)),
         BreadthMeasurement.measureBreadth(fault, isHostLink, candidate.getLocation().cables),
         RoundTripMeasurement.measureRoundTrips(
             fault,

@@ -22,6 +22,7 @@ enum Doubt {
   HOST_STACK("the host's network stack could add so brief a delay too"),
   CONNECTION_WAIT("a fixed wait in the host's new connections could do the same"),
   TENANT_LIMIT("a limit on some of the host's services could do the same"),
+  TRAFFIC_CLASS("some services are spared, as when a scheduler starves one traffic class"),
   RECEIVE_QUEUE("one overloaded receive queue of the host could do the same"),
   PAUSED_HOST("the host may be pausing, since too few flows show it running during the outages"),
   NO_SYMPTOM("the durations of the slow flows show no mechanism of a link"),

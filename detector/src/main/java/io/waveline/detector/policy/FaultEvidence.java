@@ -122,6 +122,7 @@ public record FaultEvidence(
    *     fixed wait; 0 with fewer timeouts
    * @param hasDistinctTimeouts whether a minority of the flows of every size waits for a long
    *     timeout
+   * @param isDistinctOutage whether it blocks flows in a way that no queue imitates
    */
   public record Impairment(
       double evidence,
@@ -131,7 +132,8 @@ public record FaultEvidence(
       double timeoutRate,
       double heavyLossEvidence,
       double backoffEvidence,
-      boolean hasDistinctTimeouts) {}
+      boolean hasDistinctTimeouts,
+      boolean isDistinctOutage) {}
 
   /**
    * The evidence for the impairment in parts of the flows.

@@ -117,6 +117,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
                 policy.checkUnknownLoad(),
                 policy.findDoubt(signature),
                 policy.checkInterfaceShaper(),
+                policy.checkTrafficClass(),
                 policy.checkSampledSpans(),
                 policy.checkSymptom()));
     return doubt.filter(open -> !open.isWait()).isPresent()
@@ -285,6 +286,29 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
       case LOSS -> checkShallowShaper();
       case BLACKHOLE, FLAPPING, UNKNOWN -> Optional.empty();
     };
+  }
+
+  /**
+   * A link that spares flows selects them by a hash, and a scheduler by their class. Sampled
+   * packets time few flows, so the spared ones take some windows to show.
+   */
+  private Optional<Doubt> checkTrafficClass() {
+    if (evidence.isHostLink()
+        || evidence.source() != Source.FLOW_DURATIONS
+        || evidence.load().portState() == PortState.SPARE_CAPACITY
+        || flows.impairment().isDistinctOutage()) {
+      return Optional.empty();
+    }
+    boolean sparesService =
+        flows.impairment().affectedShare() < 1
+            && flows.breadth().serviceEvidences().stream()
+                .anyMatch(service -> service <= -MIN_OTHER_SERVICE_EVIDENCE);
+    return Doubt.TRAFFIC_CLASS
+        .keepUnless(!sparesService)
+        .or(
+            () ->
+                Doubt.UNSTABLE_FIT.keepUnless(
+                    !flows.isPacketSampled() || state.winCount() >= REPEATED_WIN_COUNT));
   }
 
   /** The spans between sampled packets are too coarse to tell a host's waits from its link's. */

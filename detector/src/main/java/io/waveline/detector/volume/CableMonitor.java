@@ -219,8 +219,18 @@ public final class CableMonitor implements FaultSource {
     WindowContext context = observation.context();
     Topology topology = context.topology();
     int direction = deficit.direction();
-    if (isBundleMember(link, topology) || (topology.isHostLink(link) && direction == 0)) {
+    if (topology.isHostLink(link) && direction == 0) {
       return false;
+    }
+    RouteProbes probes = new RouteProbes(observation, 2 * link + direction);
+    long fromMs = context.routing().getFromMs();
+    long onsetMs = Math.max(fromMs, computeOnsetMs(deficit, context));
+    if (isBundleMember(link, topology)) {
+      // Routes select no member, but with correlated hashes the flows that they took from the
+      // bundle can be all flows of one member.
+      double[] counts =
+          probes.countCrossings(LongStream.of(fromMs, onsetMs, context.getEndMs())).toArray();
+      return Math.min(counts[1], counts[2]) < MIN_ROUTED_SHARE * counts[0];
     }
     float[] usualCounts = getHistory(link).usualCounts;
     double minShare =
@@ -228,8 +238,6 @@ public final class CableMonitor implements FaultSource {
             * usualCounts[direction]
             / (usualCounts[direction] + usualCounts[2 + direction]);
     int[] controls = ControlLinks.of(topology).listDirectedControls(2 * link + direction);
-    RouteProbes probes = new RouteProbes(observation, 2 * link + direction);
-    long onsetMs = Math.max(context.routing().getFromMs(), computeOnsetMs(deficit, context));
     return LongStream.of(onsetMs, context.getEndMs())
         .anyMatch(timeMs -> probes.computeShare(controls, timeMs) < minShare);
   }

@@ -18,6 +18,7 @@ import io.waveline.detector.attribution.causes.SelectiveImpairment;
 import io.waveline.window.verdict.Symptom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stalled flows on a host link: the faults, and the causes at the host that resemble them. */
@@ -31,12 +32,31 @@ class BlockingCausesTest {
     assertFault(Symptom.BLACKHOLE);
   }
 
+  /** These are the records of the previous test. */
+  @Test
+  @ExpectedFailure(bug = "W70", message = "link fault for a hanging queue")
+  void raisesNoAlarmForAHangingTransmitQueue() {
+    link.impairFlows(flow -> isAttempt(flow) && flow.drawFraction() < 0.5, Flow::blockPackets);
+
+    assertThat(link.attributeCause().isLinkFault()).as("link fault for a hanging queue").isFalse();
+  }
+
   @Test
   void attributesAttemptsThatSucceedWhenRetransmittedToAFilter() {
     link.impairFlows(
         flow -> isAttempt(flow) && flow.drawFraction() < 0.3, flow -> flow.durationMs += 1000);
 
     assertCause(ConnectionFilter.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1400, 1200", "1400, 3100", "1400, 6600", "8900, 1200", "8900, 3100", "8900, 6600"})
+  void attributesAStallOfFullSegmentsToTheHostsMtu(double segmentOctets, double stallMs) {
+    link.impairFlows(
+        flow -> flow.isNew && flow.isUpward && flow.octets > segmentOctets,
+        flow -> flow.durationMs += stallMs);
+
+    assertThat(link.attributeCause().isLinkFault()).as("link fault for a wrong MTU").isFalse();
   }
 
   @Test

@@ -485,6 +485,17 @@ class SignaturePolicyTest {
     assertThat(findAlarmWindow()).as("alarm for a slow stack").isEmpty();
   }
 
+  @Test
+  void raisesNoAlarmBetweenSwitchesIfTheSparedFlowsAreThoseOfAService() {
+    samplingInterval = 1;
+    affectedShare = 0.5;
+    assertThat(findAlarmWindow()).isPresent();
+    serviceEvidences = List.of(200.0, 90.0, -20.0);
+    assertThat(findAlarmWindow()).as("alarm for a starved traffic class").isEmpty();
+    portState = PortState.SPARE_CAPACITY;
+    assertThat(findAlarmWindow()).isPresent();
+  }
+
   private void setHostLoss() {
     isHostLink = true;
     symptom = Symptom.LOSS;
@@ -547,7 +558,9 @@ class SignaturePolicyTest {
                 timeoutRate,
                 heavyLossEvidence,
                 backoffEvidence,
-                hasDistinctTimeouts),
+                hasDistinctTimeouts,
+                /* isDistinctOutage= */ symptom == Symptom.BLACKHOLE
+                    || symptom == Symptom.FLAPPING),
             new FaultEvidence.Breadth(directionEvidence, serviceEvidences, shares),
             new FaultEvidence.RoundTrips(
                 100, (int) (100 * undelayedShare), undelayedShare, windowMegabytes),
