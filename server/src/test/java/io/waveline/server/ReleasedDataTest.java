@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -28,10 +29,16 @@ import tools.jackson.databind.JsonNode;
  * release's last responses, its backup if it has that command, and any later route changes.
  *
  * <p>An alarm is open, except in the archive of sFlow samples. The other one of a09a53a7 also has a
- * muted alarm, an open advisory and port counters.
+ * muted alarm, an open advisory and port counters. Those of a712c322 and of f06492c2, the last
+ * commit of analysis version 12, have a refused drain and a maintenance too. The expected
+ * maintenance omits its state, which depends on the clock.
  */
 @Tag("integration")
 class ReleasedDataTest {
+  private static final String TRACE_PATH =
+      "trace?source=host0&destination=host23&source_port=40000&destination_port=80";
+  private static final long ARCHIVED_WINDOW_MS = 1_799_000_085_000L;
+
   @TempDir private Path directory;
 
   @ParameterizedTest
@@ -42,7 +49,11 @@ class ReleasedDataTest {
     "a09a53a7, false, 3451, 3576, L109, L129, L45",
     "a09a53a7, true, 3451, 3576, L109, L129, L45",
     "a09a53a7-sflow, false, 287, 297,,,",
-    "a09a53a7-sflow, true, 287, 297,,,"
+    "a09a53a7-sflow, true, 287, 297,,,",
+    "a712c322, false, 3768, 3595, L101, L120, L87",
+    "a712c322, true, 3768, 3595, L101, L120, L87",
+    "f06492c2, false, 3768, 3595, L101, L120, L87",
+    "f06492c2, true, 3768, 3595, L101, L120, L87"
   })
   void givesTheSameResponsesAndCountsSpooledRecordsOnce(
       String release,
@@ -94,8 +105,26 @@ class ReleasedDataTest {
       assertThat(verifyWindow(cluster, endMs - 5_000)).isEqualTo("other_version");
       long historyId = cluster.getNode(0).query(node -> node.getControlLog().getHistoryId());
       assertThat(Long.compare(historyId, HistoryIds.UNASSIGNED))
-          .isEqualTo(isRestored || release.startsWith("a09a53a7") ? 1 : -1);
+          .isEqualTo(isRestored || !List.of("236a423", "d35e9d7").contains(release) ? 1 : -1);
       assertThat(verifyWindow(cluster, endMs)).isEqualTo("match");
+    }
+  }
+
+  /**
+   * These backups have 990 windows and over 128 events in each feed, so each log has a sealed page.
+   * That of a712c322 has archive pages too. To save space, the verdicts, manifests and checkpoints
+   * of all but the last window are marked as lost.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"d35e9d7", "a09a53a7", "a712c322"})
+  void givesTheSameResponsesFromSealedPages(String release) throws Exception {
+    extractArchive(release + "-history");
+    try (TestCluster cluster = new TestCluster(directory, 1, "")) {
+      NodeServer.restoreBackup(
+          NodeSettings.load(directory.resolve("node.yaml"), 0), directory.resolve("backup"));
+      cluster.start(0);
+
+      assertSameResponses(cluster, readExpectedLines("windows").at("/989/end_ms").asLong());
     }
   }
 
@@ -105,8 +134,10 @@ class ReleasedDataTest {
         String path =
             switch (name) {
               case "verdict" -> "windows/" + (endMs - 5_000);
-              case "trace" ->
-                  "trace?source=host0&destination=host23&source_port=40000&destination_port=80";
+              case "trace" -> TRACE_PATH;
+              case "archived-trace" -> TRACE_PATH + "&time_ms=" + ARCHIVED_WINDOW_MS;
+              case "archived-alarms" -> "alarms/open?window_ms=" + ARCHIVED_WINDOW_MS;
+              case "windows" -> "windows?from_ms=0&limit=10000";
               default -> name;
             };
         assertContainsFields(
