@@ -27,7 +27,7 @@ class MtuMismatchTest {
   }
 
   @Test
-  void pausesOnceForUnderThirtySecondsWhileTheLeadersJumboFramesAreDropped() {
+  void pausesOnceForUnderTwentySecondsWhileTheLeadersJumboFramesAreDropped() {
     for (int phaseMs = 0; phaseMs < 8_000; phaseMs += 1_000) {
       PipelineCluster cluster = new PipelineCluster(3);
       TestSender sender = cluster.startSender();
@@ -47,7 +47,7 @@ class MtuMismatchTest {
 
       assertThat(cluster.simulation.getNowMs() - publicationMs)
           .as("time between publications, phase %d ms", phaseMs)
-          .isLessThan(30_000);
+          .isLessThan(20_000);
       for (int window = 2; window < 16; window++) {
         cluster.simulation.runFor(Windows.LENGTH_MS);
         sender.sendWindows(window, window + 1);

@@ -30,7 +30,7 @@ final class Frames {
   /** Fills the largest jumbo frame. It takes seven Ethernet packets, so few frames have it. */
   private static final int JUMBO_PADDING_BYTES = 9_216;
 
-  private static final int PINGS_PER_JUMBO_PADDING = 4;
+  static final int PINGS_PER_JUMBO_PADDING = 4;
 
   private Frames() {}
 

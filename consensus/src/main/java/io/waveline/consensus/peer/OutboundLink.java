@@ -141,6 +141,20 @@ final class OutboundLink implements Connection.Handler {
     }
   }
 
+  /** Returns whether a ping has been unanswered for a third of its timeout. */
+  boolean isPongLate(long nowMs) {
+    return pingCount > 0
+        && answerDeadlineMs != NO_DEADLINE
+        && answerDeadlineMs - nowMs <= timeoutFactor * PING_TIMEOUT_MS * 2 / 3;
+  }
+
+  /** Makes the next ping one with jumbo padding, and due at once. */
+  void advanceJumboPing() {
+    pingCount = Frames.PINGS_PER_JUMBO_PADDING - 1;
+    nextPingMs = loop.getMonotonicMs();
+    sendPingIfDue(nextPingMs);
+  }
+
   void close(boolean failed) {
     connection.close();
     observer.onClosed(failed);

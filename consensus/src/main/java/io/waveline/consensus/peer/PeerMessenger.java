@@ -62,6 +62,7 @@ public final class PeerMessenger {
   private final Map<Integer, InboundLink> latestInboundLinks = new HashMap<>();
   private final Map<Channel, Long> sentBytes = new EnumMap<>(Channel.class);
   private final Map<Channel, Long> receivedBytes = new EnumMap<>(Channel.class);
+  private long nextJumboAdvanceMs = Long.MIN_VALUE;
 
   /** Starts listening on {@code listenAddress}; peers connect to {@code localAddress}. */
   public PeerMessenger(
@@ -348,6 +349,16 @@ public final class PeerMessenger {
     };
   }
 
+  /** A wrong MTU of this node may have stalled a connection, and would then stall all of them. */
+  private void advanceJumboPings() {
+    outboundLinks.forEach(
+        (key, link) -> {
+          if (key.channel() == Channel.CONTROL) {
+            link.advanceJumboPing();
+          }
+        });
+  }
+
   private void requestLocally(
       Channel channel,
       long timeoutMs,
@@ -394,6 +405,11 @@ public final class PeerMessenger {
     new LinkedHashMap<>(outboundLinks)
         .forEach((key, link) -> link.checkHealth(nowMs, findAddress(key.peerId())));
     inboundLinks.removeIf(link -> link.closeIfIdle(nowMs));
+    if (nowMs >= nextJumboAdvanceMs
+        && outboundLinks.values().stream().anyMatch(link -> link.isPongLate(nowMs))) {
+      nextJumboAdvanceMs = nowMs + scaleTimeout(SUSPICION_MS);
+      advanceJumboPings();
+    }
   }
 
   private final class InboundLink implements Connection.Handler {
