@@ -17,8 +17,13 @@ In 600 simulated power losses of a leader of 3, 5 or 9, a follower was briefly u
 
 **Cost.** The leader sorts its contact times before a message, if a response has arrived since.
 
-**Limit.** A contact counts from when the leader reads the response. One that was delayed across the cut extends the 6 s by that delay.
-This is open as `delayed-majority-contact`, with the expected failure `followerIsUnreadyAfterSixSecondsAlthoughTheLeaderReadsResponsesLate`, in which the leader is paused.
-Followers could echo the leader's stamp to date a contact by its request. That was not built: it takes a round trip from every follower's 6 s, which an election already needs.
+## known-27: a paused leader extended the time to 9 s
 
-**Test.** `FollowerReadinessTest`.
+**Cause.** A contact counted from when the leader read the response. One that had waited through the leader's pause extended the 6 s by that pause.
+
+**Fix.** A follower echoes the stamp of its leader's latest request, in a field that it used to leave empty. The leader reduces its echo to the latest request that a majority has
+answered. The response of an earlier release has no echo, and counts from when it is read.
+
+**Cost.** A follower's 6 s start one round trip to the majority earlier, including its sync.
+
+**Test.** `FollowerReadinessTest`. `followerCutOffWithAPausedLeaderIsUnreadyAfterSixSeconds` requires 6 s for all pauses, and `followerStaysReadyWhileTheMajoritySyncsSlowly` still passes with syncs of 1.2 s.

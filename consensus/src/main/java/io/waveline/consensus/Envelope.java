@@ -8,6 +8,7 @@ import io.waveline.common.BinaryWriter;
  *
  * @param echo from a leader, a time on the receiver's clock. Neither the message nor the leader's
  *     last contact with a majority is older than that, however long the message waited in a queue.
+ *     From a follower, the stamp of the latest request of its leader; earlier releases send none.
  * @param slow see {@link ComputeMonitor}
  * @param ready whether the sender is ready; a leader is so only with a majority
  * @param lastIndex the end of the sender's log

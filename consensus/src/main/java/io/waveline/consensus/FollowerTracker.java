@@ -9,19 +9,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** A leader's view, for one term, of which members answer it. */
 final class FollowerTracker {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  private record Contact(long timeMs, Envelope envelope) {}
+  /**
+   * A response that was read at {@code timeMs}. It may have waited in a queue, so it proves only
+   * that its sender followed this leader at {@code requestTimeMs} or later.
+   */
+  private record Contact(long timeMs, long requestTimeMs, Envelope envelope) {}
 
   private final EventLoop loop;
   private final RaftState state;
   private final Directory directory;
   private final CopyTracker copies;
   private final int leaderId;
+  private final long leaderIncarnation;
   private final Supplier<LiveMember> leader;
   private final long timeoutMs;
   private final long startMs;
@@ -31,6 +37,7 @@ final class FollowerTracker {
   private Optional<List<LiveMember>> liveMembers = Optional.empty();
   private long silentIdsVersion;
   private long majorityContactMs;
+  private long majorityRequestMs;
   private long majorityReachedMs = NEVER;
   private boolean hasNewContacts;
 
@@ -46,9 +53,11 @@ final class FollowerTracker {
     this.copies = copies;
     this.leader = leader;
     this.leaderId = leader.get().member().id();
+    this.leaderIncarnation = leader.get().incarnation();
     this.timeoutMs = raft.getHeartbeatTimeoutMs();
     this.startMs = loop.getMonotonicMs();
     this.majorityContactMs = startMs;
+    this.majorityRequestMs = startMs;
     refresh();
   }
 
@@ -98,20 +107,20 @@ final class FollowerTracker {
   }
 
   /**
-   * Returns the member's latest stamp, reduced by the time by which it arrived after the last
-   * contact with a majority.
+   * Returns the member's latest stamp, reduced by the time by which it arrived after the latest
+   * request that a majority has answered.
    */
   Envelope.Stamp createEcho(int memberId) {
     Contact contact = contacts.get(memberId);
     if (contact == null) {
       return Envelope.Stamp.NONE;
     }
-    if (hasNewContacts && contact.timeMs() > majorityContactMs) {
+    if (hasNewContacts && contact.timeMs() > majorityRequestMs) {
       refreshMajority();
     }
     Envelope.Stamp stamp = contact.envelope().stamp();
     return new Envelope.Stamp(
-        stamp.incarnation(), stamp.timeMs() - Math.max(0, contact.timeMs() - majorityContactMs));
+        stamp.incarnation(), stamp.timeMs() - Math.max(0, contact.timeMs() - majorityRequestMs));
   }
 
   /**
@@ -125,7 +134,10 @@ final class FollowerTracker {
       }
     }
     boolean wasResponsive = isResponsive(memberId);
-    Contact previous = contacts.put(memberId, new Contact(loop.getMonotonicMs(), envelope));
+    long nowMs = loop.getMonotonicMs();
+    long requestTimeMs =
+        envelope.echo().incarnation() == leaderIncarnation ? envelope.echo().timeMs() : nowMs;
+    Contact previous = contacts.put(memberId, new Contact(nowMs, requestTimeMs, envelope));
     hasNewContacts = true;
     disconnectedIds.clear(memberId);
     if (previous == null
@@ -192,25 +204,29 @@ final class FollowerTracker {
     }
   }
 
-  /** Counts a true majority: with an even number of voters, MicroRaft is content with half. */
   private void refreshMajority() {
     hasNewContacts = false;
-    long nowMs = loop.getMonotonicMs();
-    long[] contactTimesMs =
-        state.votingMembers().stream()
-            .mapToInt(NodeId::getMemberId)
-            .mapToLong(id -> id == leaderId ? nowMs : getContactMs(id))
-            .sorted()
-            .toArray();
-    long contactMs = contactTimesMs[contactTimesMs.length - state.leaderElectionQuorumSize()];
+    long contactMs = findMajorityTimeMs(Contact::timeMs);
     if (contactMs >= startMs) {
-      majorityReachedMs = Math.min(majorityReachedMs, nowMs);
+      majorityReachedMs = Math.min(majorityReachedMs, loop.getMonotonicMs());
       majorityContactMs = Math.max(majorityContactMs, contactMs);
+      majorityRequestMs = Math.max(majorityRequestMs, findMajorityTimeMs(Contact::requestTimeMs));
     }
   }
 
-  private long getContactMs(int memberId) {
+  /** Counts a true majority: with an even number of voters, MicroRaft is content with half. */
+  private long findMajorityTimeMs(ToLongFunction<Contact> getTimeMs) {
+    long[] timesMs =
+        state.votingMembers().stream()
+            .mapToInt(NodeId::getMemberId)
+            .mapToLong(id -> id == leaderId ? loop.getMonotonicMs() : getContactMs(id, getTimeMs))
+            .sorted()
+            .toArray();
+    return timesMs[timesMs.length - state.leaderElectionQuorumSize()];
+  }
+
+  private long getContactMs(int memberId, ToLongFunction<Contact> getTimeMs) {
     Contact contact = contacts.get(memberId);
-    return contact == null ? Long.MIN_VALUE : contact.timeMs();
+    return contact == null ? Long.MIN_VALUE : getTimeMs.applyAsLong(contact);
   }
 }

@@ -5,6 +5,7 @@ import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
@@ -50,6 +51,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   private final int analysisVersion;
   private final Witnesses witnesses = new Witnesses();
   private final Freshness freshness;
+  private Envelope.Stamp leaderStamp = Envelope.Stamp.NONE;
   private final ComputeMonitor computeMonitor;
   private final List<Runnable> listeners = new ArrayList<>();
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
@@ -375,6 +377,10 @@ public final class RaftControlLog<R> implements ControlLog<R> {
       return;
     }
     copies.requestPass(envelope.requestedPassIndex());
+    if ((message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest)
+        && message.getTerm() >= getTerm()) {
+      leaderStamp = envelope.stamp();
+    }
     switch (message) {
       case PreVoteRequest request -> elections.onPreVoteRequest(request);
       case AppendEntriesRequest request
@@ -571,9 +577,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
       Envelope envelope =
           new Envelope(
               new Envelope.Stamp(incarnation, loop.getMonotonicMs()),
-              leadership == null
-                  ? Envelope.Stamp.NONE
-                  : leadership.getFollowers().createEcho(receiverId),
+              leadership == null ? leaderStamp : leadership.getFollowers().createEcho(receiverId),
               loop.getComputeThreadCount(),
               analysisVersion,
               computeMonitor.isSlow(),

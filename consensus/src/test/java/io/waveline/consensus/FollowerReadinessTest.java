@@ -2,10 +2,8 @@ package io.waveline.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,8 +31,9 @@ class FollowerReadinessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1250, 7250", "2750, 8750", "3750, 6010"})
-  void leaderThatReadsResponsesLateExtendsReadinessByUnderThreeSeconds(int pauseMs, int boundMs) {
+  @ValueSource(ints = {1_250, 2_750, 3_750})
+  void followerCutOffWithAPausedLeaderIsUnreadyAfterSixSeconds(int pauseMs) {
+    int boundMs = 6_010;
     for (int phaseMs = 0; phaseMs < 1_000; phaseMs += 100) {
       ControlCluster cluster = ControlCluster.startReady(1, 5);
       int leaderId = cluster.getLeaderId();
@@ -70,11 +69,5 @@ class FollowerReadinessTest {
       follower.propose(cluster.createCommand(), _ -> {}, _ -> {});
       assertThat(cluster.simulation.runUntil(() -> !follower.isReady(), 1_000)).isFalse();
     }
-  }
-
-  @Test
-  @ExpectedFailure(bug = "known-27", message = "readiness after 6010 ms")
-  void followerCutOffWithAPausedLeaderIsUnreadyAfterSixSeconds() {
-    leaderThatReadsResponsesLateExtendsReadinessByUnderThreeSeconds(1_250, 6_010);
   }
 }
