@@ -10,3 +10,8 @@ published records were the acknowledged ones.
 had 128 MiB with the kernel's overhead. That is 0.3 s at 3.9M records/s, and less for the busiest socket.
 
 **Fix.** A port has four times the buffer, in up to 64 sockets. The kernel allocates it only while datagrams wait. `UdpReceiverTest` sends 192 MB to a receiver that does not read.
+
+**Such a drop is counted (known-3).** A relay was stopped while one exporter sent 6,000 datagrams. Its `dropped_datagram_count` was 2,363, and the window lacked the 66,140 records of
+those datagrams. The window was incomplete, and reported 108,115 missing records: the gap, and a forecast of the last second that the burst had raised. The windows before and after it
+were whole. `TrueCoverageTest.reportsEachRecordOfABurstThatASocketDrops` checks that the reported loss is at least the dropped records for IPFIX, NetFlow v5 and sFlow. The first run
+cannot be repeated, so its cause stays probable.

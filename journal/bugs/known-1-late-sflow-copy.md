@@ -31,3 +31,6 @@ the hashes of a boot, two boots share a state.
 Refusing all such datagrams would end known-1. It would also refuse a rebooted switch with a similar rate for as long as it had run before, which can be months, so that
 an upgrade of a fabric's switches would stop all alarms. The leases therefore refuse whatever does not continue a numbering that a hash has shown to be new. known-2 is
 the price of that refusal, and known-1 the price of its exception.
+
+The numbers of the samples could expose many of these copies, since two boots rarely have equal numbers for each port. That check is not built. It would not end the case, because
+an agent with one port and datagrams of one size repeats those numbers too.

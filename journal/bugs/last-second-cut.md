@@ -12,8 +12,9 @@ Records that a gap placed in the last second were also taken out of the evidence
 is tested too.
 
 **Undecidable.** No number shows a cut before the next window. A cut that leaves a dip of under a quarter delivers the same messages as traffic that falls by chance, whose
-true coverage is 1.0. `statusIsRightWhenChanceHidesACutInTheLastSecond` has such a dip at a true 0.928, and is expected to fail.
+true coverage is 1.0. `statusIsRightWhenChanceHidesACutInTheLastSecond` has such a dip at a true 0.928, and is expected to fail. In seed 30,006, four switches
+are cut off at different times of the last two seconds, and two windows are complete at a true 0.92 to 0.93.
 
-**Test.** `TrueCoverageTest.statusIsRightWhenHalfOfTheAgentsAreCutOffInTheLastSecond`, and seed 10,529 with bursty ports.
+**Test.** `TrueCoverageTest.statusIsRightWhenHalfOfTheAgentsAreCutOffInTheLastSecond`, and seed 10,529 with bursty ports. All of the 300 seeds now pass.
 
 **Cost.** Traffic that fluctuates by over a quarter from second to second makes more windows incomplete.

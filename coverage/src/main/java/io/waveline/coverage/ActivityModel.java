@@ -303,6 +303,21 @@ final class ActivityModel {
     return observation.expectedVolume * activeSeconds;
   }
 
+  /**
+   * Returns the drops that an sFlow agent has yet to state. A data source states them only with its
+   * next sample, which is rare while the agent drops most of them. Such an agent has at least its
+   * usual volume.
+   */
+  double estimateUnstatedDrops(ExporterObservation observation, long windowSecond) {
+    if (observation.droppedSampleCount <= observation.recordCount) {
+      return 0;
+    }
+    double statedRecords =
+        (double) (observation.recordCount + observation.droppedSampleCount)
+            + observation.missingRecords;
+    return Math.max(0, predictRecords(observation, windowSecond) - statedRecords);
+  }
+
   /** Returns the part of an outage's sequence gap that lies in the window in which it ended. */
   double estimateOutageRecords(ExporterObservation observation, long windowSecond) {
     if (observation.outageRecords == 0 || observation.messageCount == 0) {

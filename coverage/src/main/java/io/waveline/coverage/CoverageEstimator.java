@@ -108,6 +108,7 @@ public final class CoverageEstimator {
       measured[index] = measureLoss(exporter, observation);
       forecasts[index] =
           observation.hiddenLossRecords
+              + exporter.estimateUnstatedDrops(observation, windowSecond)
               + exporter.estimateOutageRecords(observation, windowSecond)
               + (observation.hiddenLossRecords > 0
                   ? tails.get(index).getExpectedRecords()

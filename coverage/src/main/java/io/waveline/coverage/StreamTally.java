@@ -40,6 +40,9 @@ public final class StreamTally {
   /** Among fewer messages of random sizes, the last one is the smallest too often. */
   private static final int MIN_INNER_MESSAGE_COUNT = 10;
 
+  /** This many inner messages of one size show that the exporter fills its messages. */
+  private static final int MIN_FULL_MESSAGE_COUNT = 3;
+
   /** Bounds the memory for one message. A datagram of 1,500 bytes has no more flow records. */
   private static final int MAX_SET_COUNT = 64;
 
@@ -249,18 +252,20 @@ public final class StreamTally {
 
   private boolean isLastMessageSmallest() {
     int minSize = Integer.MAX_VALUE;
+    int maxSize = 0;
     int innerCount = 0;
     int last = -1;
     for (int index = 0; index < messages.size(); index++) {
       if (getSize(index) > 0) {
         if (last >= 0 && getSecond(last) == getSecond(index)) {
           minSize = Math.min(minSize, getSize(last));
+          maxSize = Math.max(maxSize, getSize(last));
           innerCount++;
         }
         last = index;
       }
     }
-    return innerCount >= MIN_INNER_MESSAGE_COUNT
+    return innerCount >= (minSize == maxSize ? MIN_FULL_MESSAGE_COUNT : MIN_INNER_MESSAGE_COUNT)
         && getSize(last) < minSize
         && getSecond(last) == getLastActiveSecond();
   }

@@ -223,6 +223,15 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(10);
   }
 
+  /** Each second has one to three messages, and ends with a partly filled one. */
+  @ParameterizedTest
+  @ValueSource(doubles = {1.5, 2})
+  void takesNoEndOfASmallSurgeInTheLastSecondForLoss(double factor) {
+    ExportGenerator generator = createFabric(64, 0, 22);
+    generator.streams.forEach(stream -> stream.scaleRate(48, 59, factor));
+    generator.assertStatusIsRight(70);
+  }
+
   /** A quarter of the racks are cut off after the cluster's first second. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})

@@ -226,7 +226,7 @@ class TrueCoverageTest {
 
   /** Scenarios that further seeds have found. */
   @ParameterizedTest
-  @ValueSource(longs = {1_093, 1_238, 1_646, 10_006, 10_273})
+  @ValueSource(longs = {1_093, 1_238, 1_646, 10_006, 10_273, 30_732})
   void statusIsRightInAScenarioThatOnceFailed(long seed) throws MalformedDatagramException {
     statusIsRightInARandomScenario(seed);
   }
