@@ -23,8 +23,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -51,6 +54,32 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
+  /** Collects why the nodes could not answer one request. */
+  private static final class Failures {
+    private String lastFailure = "";
+    private boolean anyNodeRunning;
+
+    void addError(String baseUrl, IOException failure) {
+      // A running node's explanation says more than another node's refused connection.
+      if (!anyNodeRunning) {
+        lastFailure = baseUrl + ": " + describeFailure(failure, baseUrl);
+      }
+      anyNodeRunning |= failure instanceof HttpTimeoutException;
+    }
+
+    void addUnreadyNode(String baseUrl, HttpResponse<byte[]> response) {
+      anyNodeRunning = true;
+      lastFailure = baseUrl + ": " + describeError(response);
+    }
+
+    UnavailableException createException() {
+      return new UnavailableException("no node can answer; " + lastFailure, anyNodeRunning);
+    }
+  }
+
+  private record Answer(
+      String baseUrl, @Nullable HttpResponse<byte[]> response, @Nullable Throwable failure) {}
+
   record NodeView(String ingestAddress) {}
 
   record ClusterView(String clusterId, List<NodeView> nodes) {}
@@ -61,6 +90,7 @@ public final class ClusterClient implements AutoCloseable {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(150);
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DISCOVERY_RETRY_DELAY = Duration.ofMillis(250);
+  private static final long PREFERRED_NODE_TIMEOUT_MS = 500;
   private static final int MAX_DISCOVERY_FAILURE_COUNT = 80;
   private static final int SERVICE_UNAVAILABLE = 503;
   private static final long PROBE_INTERVAL_MS = 1_000;
@@ -168,8 +198,7 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   private byte[] send(String path, HttpRequest.Builder template) throws IOException {
-    String lastFailure = "";
-    boolean anyNodeRunning = false;
+    Failures failures = new Failures();
     // Nodes that fail together, as in one site, tend to be listed together.
     List<String> remainingUrls = new ArrayList<>(baseUrls);
     Collections.shuffle(remainingUrls);
@@ -185,21 +214,84 @@ public final class ClusterClient implements AutoCloseable {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while waiting for " + baseUrl);
       } catch (IOException failure) {
-        // A running node's explanation says more than another node's refused connection.
-        if (!anyNodeRunning) {
-          lastFailure = baseUrl + ": " + describeFailure(failure, baseUrl);
-        }
-        anyNodeRunning |= failure instanceof HttpTimeoutException;
+        failures.addError(baseUrl, failure);
         continue;
       }
       if (response.statusCode() != SERVICE_UNAVAILABLE) {
         preferredUrl = baseUrl;
         return requireSuccess(baseUrl, response);
       }
-      anyNodeRunning = true;
-      lastFailure = baseUrl + ": " + describeError(response);
+      failures.addUnreadyNode(baseUrl, response);
     }
-    throw new UnavailableException("no node can answer; " + lastFailure, anyNodeRunning);
+    throw failures.createException();
+  }
+
+  /**
+   * Asks the preferred node, and all others at once if that fails or is slow. The duration must not
+   * grow with the number of unreachable nodes, because a restored cluster waits for its senders
+   * only briefly.
+   */
+  private byte[] getFromFirstAnswer(String path) throws IOException {
+    BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+    List<CompletableFuture<?>> requests = new ArrayList<>();
+    Failures failures = new Failures();
+    List<String> otherUrls = new ArrayList<>(baseUrls);
+    String firstUrl = preferredUrl;
+    otherUrls.remove(firstUrl);
+    requests.add(startDiscoveryRequest(firstUrl, path, answers));
+    try {
+      for (int answerCount = 0; answerCount < baseUrls.size(); ) {
+        Answer answer =
+            otherUrls.isEmpty()
+                ? answers.take()
+                : answers.poll(PREFERRED_NODE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        if (answer != null) {
+          answerCount++;
+          HttpResponse<byte[]> response = answer.response();
+          if (response == null) {
+            failures.addError(answer.baseUrl(), toIoException(answer.failure()));
+          } else if (response.statusCode() == SERVICE_UNAVAILABLE) {
+            failures.addUnreadyNode(answer.baseUrl(), response);
+          } else {
+            preferredUrl = answer.baseUrl();
+            return requireSuccess(answer.baseUrl(), response);
+          }
+        }
+        otherUrls.forEach(url -> requests.add(startDiscoveryRequest(url, path, answers)));
+        otherUrls.clear();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for " + baseUrls);
+    } finally {
+      requests.forEach(request -> request.cancel(true));
+    }
+    throw failures.createException();
+  }
+
+  private CompletableFuture<?> startDiscoveryRequest(
+      String baseUrl, String path, BlockingQueue<Answer> answers) {
+    CompletableFuture<HttpResponse<byte[]>> request =
+        http.sendAsync(
+            createRequest(baseUrl + path, HttpRequest.newBuilder().timeout(DISCOVERY_TIMEOUT)),
+            BodyHandlers.ofByteArray());
+    // The request's own timeout ends with the response's headers.
+    var _ =
+        request
+            .copy()
+            .orTimeout(2 * DISCOVERY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .whenComplete(
+                (response, failure) -> answers.add(new Answer(baseUrl, response, failure)));
+    return request;
+  }
+
+  private static IOException toIoException(@Nullable Throwable failure) {
+    return switch (failure) {
+      case CompletionException wrapper -> toIoException(wrapper.getCause());
+      case IOException cause -> cause;
+      case TimeoutException _ -> new HttpTimeoutException("the response body timed out");
+      case null, default -> new IOException(failure);
+    };
   }
 
   /**
@@ -209,7 +301,7 @@ public final class ClusterClient implements AutoCloseable {
   public ClusterSeeds discoverSeeds() throws IOException {
     for (int failureCount = 1; ; failureCount++) {
       try {
-        byte[] body = send("/api/v1/cluster", HttpRequest.newBuilder().timeout(DISCOVERY_TIMEOUT));
+        byte[] body = getFromFirstAnswer("/api/v1/cluster");
         ClusterView view = Json.MAPPER.readValue(body, ClusterView.class);
         return new ClusterSeeds(
             view.clusterId(),
