@@ -17,3 +17,9 @@ subscription has delivered its table.
 **Test.** `GnmiSourceTest.lateRouteChangeMakesTheSwitchUnknownAlthoughItsHeartbeatIsOnTime`.
 
 **Cost.** One table transfer for each late change, limited by the retry delay of up to 30 s.
+
+## gnmi-backlog: still open
+
+A switch whose route change waits in a queue, while its heartbeat does not, sends the same bytes as a switch without a change. A watermark
+must pass that time for the second switch, and published windows never change. Probing with new subscriptions would not tell the two apart,
+since a table need not pass the queue of the changes. `GnmiSourceTest.switchIsUnknownWhileOnlyItsRouteChangesAreDelayed` is an expected failure.

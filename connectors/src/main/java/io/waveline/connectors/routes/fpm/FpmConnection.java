@@ -59,6 +59,7 @@ final class FpmConnection extends ByteToMessageDecoder {
     if (!isClosed
         && actualReadableBytes() == 0
         && loop.getPolledMs() - SETTLING_TIME_MS >= settlingSinceMs) {
+      decoder.recordCompleteTable();
       feed.markKnown(System.currentTimeMillis());
     }
   }
@@ -111,7 +112,7 @@ final class FpmConnection extends ByteToMessageDecoder {
                 .formatted(nowMs - loop.getPolledMs()));
       }
     }
-    decoder.readMessages(messages);
+    decoder.readMessages(messages, nowMs);
     feed.commitChanges(nowMs);
     if (decoder.hasReadRoute() && ++frameCount > MAX_SETTLED_FRAME_COUNT) {
       frameCount = 0;

@@ -54,20 +54,25 @@ final class NetlinkDecoder {
   private static final int NHA_ID = 1;
   private static final int NHA_GROUP = 2;
   private static final int NHA_OIF = 5;
+  private static final int NHA_GATEWAY = 6;
   private static final int NHA_ENCAP = 8;
 
   /** Zebra's ids have 32 bits, so those from this value on are free for inline next hops. */
   private static final long FIRST_INLINE_ID = 1L << 32;
 
-  private static final long UNDEFINED_ID = -1;
-
   private final ForwardingTable table;
+  private final KernelNextHops kernelNextHops;
   private final long tableId;
   private boolean hasReadRoute;
 
   NetlinkDecoder(ForwardingTable table, long tableId) {
     this.table = table;
     this.tableId = tableId;
+    kernelNextHops = new KernelNextHops(table);
+  }
+
+  void recordCompleteTable() {
+    kernelNextHops.recordCompleteTable();
   }
 
   /** Returns whether there has been a message about a route of the selected table. */
@@ -76,7 +81,7 @@ final class NetlinkDecoder {
   }
 
   /** After an {@link InvalidInputException} the table is of no use. */
-  void readMessages(ByteBuf messages) {
+  void readMessages(ByteBuf messages, long nowMs) {
     try {
       while (messages.isReadable()) {
         ByteBuf message =
@@ -84,7 +89,8 @@ final class NetlinkDecoder {
         int type = message.getUnsignedShortLE(4);
         switch (type) {
           case RTM_NEWROUTE, RTM_DELROUTE -> readRoute(message.slice(), type == RTM_DELROUTE);
-          case RTM_NEWNEXTHOP, RTM_DELNEXTHOP -> readNextHop(message, type == RTM_DELNEXTHOP);
+          case RTM_NEWNEXTHOP, RTM_DELNEXTHOP ->
+              readNextHop(message.slice(), type == RTM_DELNEXTHOP, nowMs);
           default -> {}
         }
       }
@@ -117,7 +123,9 @@ final class NetlinkDecoder {
     } else if (route.getUnsignedByte(7) != RTN_UNICAST) {
       table.putRoute(prefix, List.of());
     } else if (groupId != null) {
-      table.putRoute(prefix, groupId.readUnsignedIntLE());
+      long id = groupId.readUnsignedIntLE();
+      kernelNextHops.recordUse(id);
+      table.putRoute(prefix, id);
     } else {
       table.putRoute(prefix, readInlineMembers(attributes));
     }
@@ -145,7 +153,7 @@ final class NetlinkDecoder {
 
   private Member defineInlineMember(int ifindex, int weight, Map<Integer, ByteBuf> attributes) {
     if (attributes.containsKey(RTA_ENCAP)) {
-      return new Member(UNDEFINED_ID, weight);
+      return new Member(KernelNextHops.UNDEFINED_ID, weight);
     }
     long id = FIRST_INLINE_ID + Integer.toUnsignedLong(ifindex);
     table.putNextHop(id, new Egress("", ifindex));
@@ -153,21 +161,28 @@ final class NetlinkDecoder {
   }
 
   /** Next hops and groups share their ids, and a route may name either. */
-  private void readNextHop(ByteBuf nextHop, boolean isDeletion) {
+  private void readNextHop(ByteBuf nextHop, boolean isDeletion, long nowMs) {
     Map<Integer, ByteBuf> attributes = readAttributes(nextHop.skipBytes(NEXT_HOP_HEADER_BYTES));
     long id = attributes.getOrDefault(NHA_ID, Unpooled.EMPTY_BUFFER).readUnsignedIntLE();
     ByteBuf group = attributes.get(NHA_GROUP);
     ByteBuf ifindex = attributes.get(NHA_OIF);
     if (isDeletion || group != null) {
       table.removeNextHop(id);
-      table.putGroup(id, isDeletion || group == null ? List.of() : readGroup(group));
+      kernelNextHops.putGroup(id, isDeletion || group == null ? List.of() : readGroup(group));
     } else {
+      int egressIfindex = ifindex == null ? 0 : ifindex.readIntLE();
       table.putNextHop(
           id,
           ifindex == null || attributes.containsKey(NHA_ENCAP)
               ? Egress.UNTRACEABLE
-              : new Egress("", ifindex.readIntLE()));
-      table.putGroup(id, List.of(new Member(id, 1)));
+              : new Egress("", egressIfindex));
+      kernelNextHops.putNextHop(
+          id,
+          new KernelNextHops.NextHop(
+              egressIfindex,
+              nextHop.getUnsignedByte(0),
+              attributes.containsKey(NHA_GATEWAY),
+              nowMs));
     }
   }
 

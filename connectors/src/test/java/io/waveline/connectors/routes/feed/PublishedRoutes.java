@@ -86,7 +86,7 @@ public final class PublishedRoutes {
     return unknownSinceMs;
   }
 
-  long getWatermarkMs() {
+  public long getWatermarkMs() {
     return watermarkMs;
   }
 

@@ -3,6 +3,7 @@ package io.waveline.connectors.routes.fpm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.connectors.routes.feed.RunningFeed;
 import io.waveline.connectors.routes.feed.SourceLoop;
 import io.waveline.connectors.routes.feed.SwitchState;
@@ -13,9 +14,14 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -110,6 +116,115 @@ final class FpmSourceTest {
     }
   }
 
+  /** The frames after each flap are those that FRR 8.4.4 sent. */
+  @Test
+  void groupIsUnknownAfterACarrierFlapUntilZebraInstallsItAgain() throws Exception {
+    byte[] connected = encodeNextHop(5, encodeAttribute(5, encodeInts(2)));
+    byte[] group = encodeGroup(30, List.of(1, 2, 3));
+    Map<String, String> routes = new HashMap<>(Map.of("10.0.2.0/24", "[2]", "10.8.0.0/16", "[2]"));
+    try (Socket zebra = openConnection()) {
+      sendFrames(zebra, connected, encodeGateway(1), encodeGateway(2), encodeGateway(3), group);
+      // A change and the first table can both have a next hop.
+      sendFrames(zebra, encodeGateway(3), encodeGroupRoute("10.0.2.0/24", 5));
+      sendFrames(zebra, encodeGroupRoute("10.8.0.0/16", 22), encodeGroupRoute("10.9.0.0/16", 30));
+      routes.put("10.9.0.0/16", "[1, 2, 3]");
+      feed.waitForRoutes(routes);
+
+      // Zebra has not passed a short flap on, and installs only the connected route's next hop.
+      sendFrames(zebra, connected);
+      routes.putAll(Map.of("10.8.0.0/16", "unknown", "10.9.0.0/16", "unknown"));
+      feed.waitForRoutes(routes);
+
+      sendFrames(zebra, Bytes.concat(encodeGateway(2), group, connected));
+      routes.putAll(Map.of("10.8.0.0/16", "[2]", "10.9.0.0/16", "[1, 2, 3]"));
+      feed.waitForRoutes(routes);
+
+      sendFrames(zebra, encodeGroup(31, List.of(1, 3)), encodeGroupRoute("10.9.0.0/16", 31));
+      routes.put("10.9.0.0/16", "[1, 3]");
+      feed.waitForRoutes(routes);
+      sendFrames(zebra, encodeGateway(2), encodeGroupRoute("10.9.0.0/16", 30));
+      routes.put("10.9.0.0/16", "unknown");
+      feed.waitForRoutes(routes);
+    }
+  }
+
+  /**
+   * Zebra keeps each group that it has installed, and the kernel drops its members without carrier.
+   */
+  @Test
+  void routeIsTheKernelsOrUnknownThroughCarrierFlapsAndReconnections() throws Exception {
+    Random random = new Random(1);
+    for (int connection = 0; connection < 2; connection++) {
+      List<Integer> upPorts = new ArrayList<>(List.of(1, 2, 3, 4));
+      List<List<Integer>> zebraGroups = new ArrayList<>();
+      List<List<Integer>> kernelGroups = new ArrayList<>();
+      try (Socket zebra = openConnection()) {
+        sendFrames(
+            zebra, upPorts.stream().map(FpmSourceTest::encodeGateway).toArray(byte[][]::new));
+        for (int step = 0; step < 10; step++) {
+          if (!zebraGroups.contains(upPorts)) {
+            sendFrames(zebra, encodeGroup(30 + zebraGroups.size(), upPorts));
+            zebraGroups.add(List.copyOf(upPorts));
+            kernelGroups.add(new ArrayList<>(upPorts));
+          }
+          int index = zebraGroups.indexOf(upPorts);
+          String stepPrefix = "10." + step + ".0.0/16";
+          sendFrames(
+              zebra,
+              encodeGroupRoute("0.0.0.0/0", 30 + index),
+              encodeDeletion("10." + Math.max(0, step - 1) + ".0.0/16"),
+              encodeRoute(stepPrefix, MAIN_TABLE, encodeAttribute(4, encodeInts(1))));
+          String expected =
+              kernelGroups.get(index).equals(upPorts) ? upPorts.toString() : "unknown";
+          feed.waitForRoutes(Map.of("0.0.0.0/0", expected, stepPrefix, "[1]"));
+
+          Integer port = random.nextInt(2, 5);
+          if (upPorts.remove(/* element */ port)) {
+            kernelGroups.forEach(group -> group.remove(/* element */ port));
+          } else {
+            upPorts.add(port);
+            upPorts.sort(null);
+            sendFrames(zebra, encodeGateway(port));
+          }
+        }
+      }
+      feed.waitForUnknown(SwitchState.DISCONNECTED);
+    }
+  }
+
+  /** The kernel's group has lost port 2 before the connection. A healthy switch sends the same. */
+  @Test
+  @ExpectedFailure(bug = "known-18", message = "the kernel's route")
+  void knowsNoGroupThatLostAMemberBeforeTheConnection() throws Exception {
+    try (Socket zebra = openConnection()) {
+      sendFrames(zebra, encodeGateway(1), encodeGateway(2), encodeGroup(30, List.of(1, 2)));
+      sendFrames(zebra, encodeGroupRoute("0.0.0.0/0", 30));
+
+      assertKernelRouteOrUnknown("[1]");
+    }
+  }
+
+  /**
+   * The kernel has a group in the order of its members' ids. Without groups, zebra sends the same.
+   */
+  @Test
+  @ExpectedFailure(bug = "known-18", message = "the kernel's route")
+  void knowsNoInlineOrderThatDiffersFromTheKernelsGroup() throws Exception {
+    try (Socket zebra = openConnection()) {
+      sendFrames(
+          zebra, encodeRoute("0.0.0.0/0", MAIN_TABLE, encodeAttribute(9, encodeInts(8, 1, 8, 2))));
+
+      assertKernelRouteOrUnknown("[2, 1]");
+    }
+  }
+
+  private void assertKernelRouteOrUnknown(String kernelNextHops) throws InterruptedException {
+    feed.waitUntil(() -> feed.published.findRoutes().isPresent());
+    assertThat(feed.published.findRoutes().orElseThrow().get("0.0.0.0/0"))
+        .as("the kernel's route")
+        .isIn(kernelNextHops, "unknown");
+  }
+
   @Test
   void changeDuringAPauseOfTheConnectorMakesThePauseUnknown() throws Exception {
     try (Socket zebra = openConnection()) {
@@ -163,6 +278,22 @@ final class FpmSourceTest {
 
   static byte[] encodeNextHop(int id, byte[] attribute) {
     return encodeMessage(104, new byte[8], encodeAttribute(1, encodeInts(id)), attribute);
+  }
+
+  /** The next hop over {@code port} has the id 20 + {@code port}. */
+  private static byte[] encodeGateway(int port) {
+    return encodeNextHop(
+        20 + port,
+        Bytes.concat(encodeAttribute(5, encodeInts(port)), encodeAttribute(6, encodeInts(port))));
+  }
+
+  private static byte[] encodeGroup(int id, List<Integer> ports) {
+    int[] members = ports.stream().flatMapToInt(port -> IntStream.of(20 + port, 0)).toArray();
+    return encodeNextHop(id, encodeAttribute(2, encodeInts(members)));
+  }
+
+  private static byte[] encodeGroupRoute(String prefix, int id) {
+    return encodeRoute(prefix, MAIN_TABLE, encodeAttribute(30, encodeInts(id)));
   }
 
   static byte[] encodeDeletion(String prefix) {

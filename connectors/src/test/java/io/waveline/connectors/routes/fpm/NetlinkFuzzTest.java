@@ -32,7 +32,8 @@ public final class NetlinkFuzzTest {
   public static void fuzzerTestOneInput(byte[] input) {
     SingleSwitchSource source = new SingleSwitchSource();
     try {
-      new NetlinkDecoder(source.getTable(), MAIN_TABLE).readMessages(Unpooled.wrappedBuffer(input));
+      new NetlinkDecoder(source.getTable(), MAIN_TABLE)
+          .readMessages(Unpooled.wrappedBuffer(input), 0);
     } catch (InvalidInputException _) {
       return;
     }

@@ -58,6 +58,13 @@ final class FakeGnmiServer implements AutoCloseable {
       sendResponse(Gnmi.SubscribeResponse.newBuilder().setUpdate(notification));
     }
 
+    /** Returns the timestamp. No heartbeat with a later one precedes the notification. */
+    synchronized long sendChange(Gnmi.Notification.Builder notification) {
+      long timeMs = System.currentTimeMillis();
+      sendNotification(notification, timeMs);
+      return timeMs;
+    }
+
     void sendSyncResponse() {
       sendResponse(Gnmi.SubscribeResponse.newBuilder().setSyncResponse(true));
     }

@@ -11,6 +11,8 @@ import io.grpc.ServerCredentials;
 import io.grpc.Status;
 import io.grpc.TlsServerCredentials;
 import io.waveline.common.Yaml;
+import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.connectors.routes.feed.PublishedRoutes;
 import io.waveline.connectors.routes.feed.RunningFeed;
 import io.waveline.connectors.routes.feed.SourceLoop;
 import io.waveline.connectors.routes.feed.SwitchState;
@@ -21,6 +23,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -174,6 +180,56 @@ final class GnmiSourceTest {
 
     feed.waitForLoss("a route change arrived \\d+ ms after its timestamp");
     synchronizeRoutes(server.awaitSubscriber());
+  }
+
+  /** Until the change arrives, the stream equals that of a switch without a change. */
+  @Test
+  @ExpectedFailure(bug = "gnmi-backlog", message = "routes while a change is delayed")
+  void switchIsUnknownWhileOnlyItsRouteChangesAreDelayed() throws Exception {
+    synchronizeRoutes(startPlaintext());
+    long withdrawalMs = System.currentTimeMillis();
+
+    feed.waitUntil(() -> feed.published.getWatermarkMs() > withdrawalMs);
+
+    assertThat(feed.published.findRoutes()).as("routes while a change is delayed").isEmpty();
+  }
+
+  /** Compares every published table with the switch's, through lags and reconnections. */
+  @Test
+  void knownRoutesAreTheSwitchesAtEveryWatermark() throws Exception {
+    Random random = new Random(1);
+    NavigableMap<Long, Map<String, String>> trueRoutes = new TreeMap<>(Map.of(0L, INITIAL_ROUTES));
+    Subscriber subscriber = synchronizeRoutes(startPlaintext());
+    for (int step = 0; step < 6; step++) {
+      boolean isLost = step % 3 > 0;
+      if (step % 3 == 2) {
+        subscriber.clockOffsetMs = -10_000;
+        feed.waitForUnknown(SwitchState.SILENT);
+      }
+      int port = 1 + random.nextInt(PublishedRoutes.PORT_COUNT);
+      String leaf = "next-hops/next-hop[index=1]/interface-ref/state/interface Ethernet" + port;
+      String nextHops = "[" + port + ", 2, 2]";
+      Map<String, String> table = Map.of("10.1.0.0/16", nextHops, "2001:db8::/32", nextHops);
+      long timeMs =
+          isLost ? System.currentTimeMillis() : subscriber.sendChange(createLeaves(AFT_PATH, leaf));
+      trueRoutes.put(timeMs, table);
+      if (isLost) {
+        subscriber.closeCall(Status.UNAVAILABLE);
+        subscriber = server.awaitSubscriber();
+        subscriber.sendNotification(createInitialLeaves());
+        subscriber.sendNotification(createLeaves(AFT_PATH, leaf));
+        subscriber.sendSyncResponse();
+      }
+      feed.waitUntil(
+          () -> {
+            long watermarkMs = feed.published.getWatermarkMs();
+            Optional<Map<String, String>> routes = feed.published.findRoutes();
+            routes.ifPresent(
+                known ->
+                    assertThat(known).isEqualTo(trueRoutes.floorEntry(watermarkMs).getValue()));
+            return watermarkMs >= timeMs && routes.isPresent();
+          });
+    }
   }
 
   /** During the outage, the gateway is silent or repeats the last heartbeat from its cache. */
