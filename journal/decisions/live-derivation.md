@@ -18,4 +18,4 @@ prefixes to withdraw. The watermark depended on gaps of 10 ms between events, an
 | Date the snapshots at the start | Every restart would leave an unknown span. The feed derives the latest 500,000 / switches groups instead, which is all of them on a small fabric |
 | Wait some seconds for a slow source's first event | An empty file looks the same, so any time is a guess. Late events get a warning |
 | Let line order, or time, decide a contradiction | A wrong future time and a very late line give the same input after a restart, and need opposite answers |
-| Make every switch unknown whose table depends on the doubtful link | For a rack uplink that is every rack, so one bad line would blind the fabric. Flows toward that rack can therefore still be traced over a wrong member |
+| Make every switch unknown whose table depends on the doubtful link | For a rack uplink that is every rack, so one bad line would blind the fabric. Only the entries that depend on the link are unknown (bugs/known-17-doubtful-link.md) |

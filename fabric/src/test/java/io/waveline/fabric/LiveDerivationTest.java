@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.CompactedFeed;
@@ -129,7 +128,8 @@ final class LiveDerivationTest {
   void futureEventBeforeAPresentOneMakesItsSwitchesUnknownUntilItsTime() throws Exception {
     startFeed(formatEvent(3_600_000, "t1-s2", false) + formatEvent(25_000, "t2-s1", false));
 
-    assertThat(listUnknownSwitches(waitForWatermark(30_000))).containsOnly("t1", "s2");
+    // Without t2-s1, the path from s1 to t2 leads over the doubtful link too.
+    assertThat(listUnknownSwitches(waitForWatermark(30_000))).containsOnly("t1", "s2", "t2", "s1");
     assertDownLinks(waitForWatermark(3_601_000), topology, 3_601_000, List.of("t1-s2", "t2-s1"));
   }
 
@@ -137,12 +137,12 @@ final class LiveDerivationTest {
   void feedContinuesAfterAnEventThatContradictsAFutureOne() throws Exception {
     String events = formatEvent(3_600_000, "t1-s2", false) + formatEvent(25_000, "t1-s2", true);
     startFeed(events);
-    assertThat(listUnknownSwitches(waitForWatermark(30_000))).containsOnly("t1", "s2");
+    assertThat(listUnknownSwitches(waitForWatermark(30_000))).containsOnly("t1", "s2", "t2");
     RoutingHistory history = waitForWatermark(3_601_000);
-    assertThat(listUnknownSwitches(history)).containsOnly("t1", "s2");
+    assertThat(listUnknownSwitches(history)).containsOnly("t1", "s2", "t2");
 
     applyNewRun(history, topology, events, 3_700_000);
-    assertThat(listUnknownSwitches(history)).as("after a restart").containsOnly("t1", "s2");
+    assertThat(listUnknownSwitches(history)).as("after a restart").containsOnly("t1", "s2", "t2");
 
     writeEvents(formatEvent(3_602_000, "t1-s2", true));
     assertDownLinks(waitForWatermark(3_603_000), topology, 3_603_000, List.of());
@@ -167,7 +167,7 @@ final class LiveDerivationTest {
   void outdatedEventMakesTheSwitchesOfItsLinkUnknown() throws Exception {
     startFeed(formatEvent(25_000, "t1-s2", false) + formatEvent(5_000, "t1-s2", true));
 
-    assertThat(listUnknownSwitches(waitForWatermark(30_000))).containsOnly("t1", "s2");
+    assertThat(listUnknownSwitches(waitForWatermark(30_000))).containsOnly("t1", "s2", "t2");
     assertThat(warnings).hasSize(2).allMatch(warning -> warning.contains("'t1-s2'"));
   }
 
@@ -229,7 +229,6 @@ final class LiveDerivationTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "known-17", message = "switches with unknown routes")
   void outdatedEventMakesTheRoutesOfOtherRacksOverItsLinkUnknown() throws Exception {
     startFeed(formatEvent(25_000, "t1-s2", false) + formatEvent(5_000, "t1-s2", true));
 

@@ -1,20 +1,26 @@
 package io.waveline.fabric;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.DestinationClasses;
+import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.Forwarding;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.routes.LinkEventReader;
+import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.fabric.routes.RouteFeedWriter;
 import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.fabric.tracing.TraceStatus;
+import io.waveline.fabric.tracing.TracedPath;
+import io.waveline.fabric.tracing.Tracer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -92,6 +98,91 @@ final class RouteDerivationTest {
         }
       }
     }
+  }
+
+  @Test
+  void knownRoutesHoldForEveryStateOfTheDoubtfulLinks() {
+    for (int seed = 0; seed < 80; seed++) {
+      RandomFabric fabric = new RandomFabric(seed, EcmpHash.OPAQUE);
+      Topology topology = fabric.topology;
+      ShortestPathRoutes routes = new ShortestPathRoutes(topology);
+      RoutingHistory history = new RoutingHistory();
+      BitSet downLinks = new BitSet();
+      int[] doubtfulLinks = {};
+      for (long timeMs = 0; timeMs < 12; timeMs++) {
+        int link = fabric.random.nextInt(topology.getHostCount(), topology.getLinkCount());
+        downLinks.flip(link);
+        routes.setLinkState(link, !downLinks.get(link));
+        if (fabric.random.nextBoolean()) {
+          doubtfulLinks =
+              fabric
+                  .random
+                  .ints(fabric.random.nextInt(4), topology.getHostCount(), topology.getLinkCount())
+                  .toArray();
+          BitSet links = new BitSet();
+          Arrays.stream(doubtfulLinks).forEach(links::set);
+          routes.setDoubtfulLinks(links);
+        }
+        history.apply(RouteBatch.of(routes.deriveUpdates(timeMs), timeMs));
+        RoutingView view = history.getView(topology, timeMs, timeMs);
+        if (doubtfulLinks.length == 0) {
+          assertSameTablesAsFreshStart(view, downLinks);
+        }
+        for (int states = 0; states < 1 << doubtfulLinks.length; states++) {
+          BitSet trueDownLinks = (BitSet) downLinks.clone();
+          for (int index = 0; index < doubtfulLinks.length; index++) {
+            trueDownLinks.set(doubtfulLinks[index], (states >> index & 1) != 0);
+          }
+          assertKnownPathsAreTrue(view, trueDownLinks);
+        }
+      }
+    }
+  }
+
+  @Test
+  void doubtfulUplinkLeavesTheRoutesOfOtherSpinesKnown() {
+    ShortestPathRoutes routes = new ShortestPathRoutes(leafSpine);
+    BitSet links = new BitSet();
+    links.set(leafSpine.findLink("t1-s2"));
+
+    routes.setDoubtfulLinks(links);
+
+    assertThat(routes.deriveUpdates(0))
+        .filteredOn(update -> new NextHops(update.nextHops()).isUnknown())
+        .extracting(RouteUpdate::deviceName)
+        .containsOnly("t1", "t2", "s2");
+  }
+
+  /** A host that the true state cuts off has no true path, so any route to it is allowed. */
+  private static void assertKnownPathsAreTrue(RoutingView view, BitSet downLinks) {
+    Topology topology = view.getTopology();
+    ShortestPathRoutes routes = new ShortestPathRoutes(topology);
+    downLinks.stream().forEach(link -> routes.setLinkState(link, false));
+    RoutingHistory truth = new RoutingHistory();
+    truth.apply(RouteBatch.of(routes.deriveUpdates(0), 0));
+    Tracer trueTracer = new Tracer(truth.getView(topology, 0, 0));
+    Tracer tracer = new Tracer(view);
+    for (int source = topology.getSwitchCount(); source < topology.getDeviceCount(); source++) {
+      for (int target = topology.getSwitchCount(); target < topology.getDeviceCount(); target++) {
+        FlowKey key =
+            new FlowKey(
+                requireNonNull(topology.getDevice(source).address()),
+                requireNonNull(topology.getDevice(target).address()),
+                1,
+                2,
+                6);
+        TracedPath path = tracer.traceFlow(key, view.getToMs(), view.getToMs());
+        TracedPath truePath = trueTracer.traceFlow(key, 0, 0);
+        if (path.status() != TraceStatus.AMBIGUOUS
+            && truePath.status() != TraceStatus.UNTRACEABLE) {
+          assertThat(listHops(path)).isEqualTo(listHops(truePath));
+        }
+      }
+    }
+  }
+
+  private static List<String> listHops(TracedPath path) {
+    return path.hops().stream().map(hop -> Arrays.toString(hop.directedLinks())).toList();
   }
 
   @Test

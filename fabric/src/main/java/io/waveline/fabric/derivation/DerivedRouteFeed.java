@@ -212,7 +212,14 @@ public final class DerivedRouteFeed {
         writer.writeUpdate(update);
       }
     }
-    writeUnknownSwitches(timeMs);
+    BitSet doubtfulLinks = linkStates.findDoubtfulLinks();
+    doubtfulLinks.clear(0, topology.getHostLinkCount());
+    routes.setDoubtfulLinks(doubtfulLinks);
+    for (RouteUpdate update : routes.deriveUpdates(timeMs)) {
+      latestChangeMs = timeMs;
+      writer.writeUpdate(update);
+    }
+    writeUnknownSwitches(doubtfulLinks, timeMs);
     watermarkMs = timeMs;
     writer.writeWatermark(timeMs);
     writer.flush();
@@ -289,12 +296,9 @@ public final class DerivedRouteFeed {
   }
 
   /** Keeps the switches at both ends of a link unknown while its state is in doubt. */
-  private void writeUnknownSwitches(long timeMs) throws IOException {
+  private void writeUnknownSwitches(BitSet doubtfulLinks, long timeMs) throws IOException {
     BitSet switches = new BitSet();
-    for (int link : linkStates.findDoubtfulLinks().stream().toArray()) {
-      if (topology.isHostLink(link)) {
-        continue;
-      }
+    for (int link : doubtfulLinks.stream().toArray()) {
       for (int directedLink = 2 * link; directedLink <= 2 * link + 1; directedLink++) {
         int device = topology.getSourceDevice(directedLink);
         if (!switches.get(device) && !unknownSwitches.get(device)) {

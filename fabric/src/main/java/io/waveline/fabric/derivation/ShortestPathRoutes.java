@@ -3,6 +3,7 @@ package io.waveline.fabric.derivation;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteUpdate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maintains, for every switch, aggregated routes over all paths of fewest hops, with members in
@@ -45,6 +47,15 @@ public final class ShortestPathRoutes {
   /** The bounds of the runs of blocks that share their distances. */
   private final IntArrayList segmentBounds = new IntArrayList();
 
+  /** The links whose latest event is {@code down}. */
+  private final BitSet downLinks = new BitSet();
+
+  /** They are up in {@link #graph}, and down in {@link #reducedRoutes}. */
+  private BitSet doubtfulLinks = new BitSet();
+
+  /** Has only distances. It is null without doubtful links. */
+  private @Nullable ShortestPathRoutes reducedRoutes;
+
   public ShortestPathRoutes(Topology topology) {
     this.topology = topology;
     trie = new AddressTrie(topology);
@@ -62,6 +73,34 @@ public final class ShortestPathRoutes {
 
   /** Links start up. The state of a host link affects no route. */
   public void setLinkState(int link, boolean isUp) {
+    downLinks.set(link, !isUp);
+    updateLink(link);
+  }
+
+  /** Makes the routes unknown that depend on the state of any of {@code links}. */
+  public void setDoubtfulLinks(BitSet links) {
+    BitSet changed = (BitSet) links.clone();
+    changed.xor(doubtfulLinks);
+    if (changed.isEmpty()) {
+      return;
+    }
+    doubtfulLinks = (BitSet) links.clone();
+    if (links.isEmpty()) {
+      reducedRoutes = null;
+    } else if (reducedRoutes == null) {
+      reducedRoutes = new ShortestPathRoutes(topology);
+      changed.or(downLinks);
+    }
+    changed.stream().forEach(this::updateLink);
+    staleSwitches.set(0, topology.getSwitchCount());
+  }
+
+  private void updateLink(int link) {
+    boolean isDoubtful = doubtfulLinks.get(link);
+    if (reducedRoutes != null) {
+      reducedRoutes.setLinkState(link, !isDoubtful && !downLinks.get(link));
+    }
+    boolean isUp = isDoubtful || !downLinks.get(link);
     if (!topology.isHostLink(link) && graph.isUp(link) != isUp) {
       graph.setLinkState(link, isUp);
       changedLinks.set(link);
@@ -77,6 +116,9 @@ public final class ShortestPathRoutes {
     List<RouteUpdate> updates = new ArrayList<>();
     if (!staleSwitches.isEmpty()) {
       updateDistances();
+      if (reducedRoutes != null) {
+        mergeReducedDistances(reducedRoutes);
+      }
       staleSwitches.stream().forEach(device -> updateTable(device, timeMs, updates));
       staleSwitches.clear();
       changedLinks.clear();
@@ -120,6 +162,38 @@ public final class ShortestPathRoutes {
     distancesByNeighbors = current;
   }
 
+  /** Adds the stale switches and the segments of {@code reduced} to those of this instance. */
+  private void mergeReducedDistances(ShortestPathRoutes reduced) {
+    reduced.updateDistances();
+    staleSwitches.or(reduced.staleSwitches);
+    reduced.staleSwitches.clear();
+    reduced.changedLinks.clear();
+    int[] bounds =
+        IntStream.concat(segmentBounds.intStream(), reduced.segmentBounds.intStream())
+            .sorted()
+            .distinct()
+            .toArray();
+    segmentBounds.clear();
+    segmentBounds.addElements(0, bounds);
+  }
+
+  /** Adds the next hops from {@code device} toward {@code block} to the empty {@code group}. */
+  private void addMembers(int device, int block, IntArrayList group) {
+    byte[] distances = blockDistances[block];
+    int[] neighbors = graph.getNeighbors(device);
+    int[] ifindexes = graph.getIfindexes(device);
+    for (int port = 0; port < neighbors.length; port++) {
+      boolean isCloser =
+          distances[device] == 0
+              ? topology.isAttached(trie.getHost(block), neighbors[port])
+              : distances[neighbors[port]] == distances[device] - 1;
+      // A multi-chassis LAG has one ifindex for several neighbors.
+      if (isCloser && (group.isEmpty() || group.topInt() != ifindexes[port])) {
+        group.add(ifindexes[port]);
+      }
+    }
+  }
+
   private byte[] findDistances(IntArrayList neighbors) {
     byte[] known = distancesByNeighbors.get(neighbors);
     return known != null
@@ -156,8 +230,6 @@ public final class ShortestPathRoutes {
   /** Labels each block with its group. Own and unreachable blocks may take any label. */
   private final class TableBuilder {
     private final int device;
-    private final int[] neighbors;
-    private final int[] ifindexes;
     private final List<IntArrayList> groups = new ArrayList<>();
     private final Object2IntMap<IntArrayList> labelByGroup = new Object2IntOpenHashMap<>();
     private final AddressTrie.LabelRuns runs = new AddressTrie.LabelRuns();
@@ -166,8 +238,6 @@ public final class ShortestPathRoutes {
 
     TableBuilder(int device) {
       this.device = device;
-      neighbors = graph.getNeighbors(device);
-      ifindexes = graph.getIfindexes(device);
     }
 
     Map<Prefix, IntArrayList> buildTable() {
@@ -179,35 +249,36 @@ public final class ShortestPathRoutes {
       return table;
     }
 
+    /** Only a neighbor of the blocks' switches has a group for each block. */
     private void labelSegment(int startBlock, int endBlock) {
-      byte[] distances = blockDistances[startBlock];
       while (startBlock < endBlock && topology.isAttached(trie.getHost(startBlock), device)) {
         startBlock++;
       }
-      if (distances[device] == 0) {
-        for (int block = startBlock; block < endBlock; block++) {
-          for (int port = 0; port < neighbors.length; port++) {
-            if (topology.isAttached(trie.getHost(block), neighbors[port])) {
-              addMember(ifindexes[port]);
-            }
-          }
-          finishGroup(block);
+      for (int block = startBlock; block < endBlock; block++) {
+        addMembers(device, block, group);
+        if (reducedRoutes != null) {
+          compareGroup(block, reducedRoutes);
         }
-      } else if (startBlock < endBlock) {
-        int nextDistance = distances[device] - 1;
-        for (int port = 0; port < neighbors.length; port++) {
-          if (distances[neighbors[port]] == nextDistance) {
-            addMember(ifindexes[port]);
-          }
+        finishGroup(block);
+        if (blockDistances[block][device] != 0) {
+          return;
         }
-        finishGroup(startBlock);
       }
     }
 
-    /** A multi-chassis LAG has one ifindex for several neighbors. */
-    private void addMember(int ifindex) {
-      if (group.isEmpty() || group.topInt() != ifindex) {
-        group.add(ifindex);
+    /**
+     * A group and a distance that are the same with all and with none of the doubtful links are the
+     * same with some of them.
+     */
+    private void compareGroup(int block, ShortestPathRoutes reduced) {
+      IntArrayList reducedGroup = new IntArrayList();
+      reduced.addMembers(device, block, reducedGroup);
+      if (!reducedGroup.equals(group)
+          || reduced.blockDistances[block][device] != blockDistances[block][device]) {
+        NextHops unknown =
+            new NextHops(group.toIntArray()).toUnknownWith(new NextHops(reducedGroup.toIntArray()));
+        group.clear();
+        group.addElements(0, unknown.ifindexes);
       }
     }
 
