@@ -14,6 +14,10 @@
 **Cause,** from reading. The kernel selects the uplink for the outer packet, but the tracer hashes the inner five-tuple. `TopologyBuilder.validateOverlay` requires `opaque` only of switches without a VTEP.
 A transit switch with a `vtep_address`, such as a border leaf, probably has the same fault.
 
-**Still open.** No fix was tried. Stating `opaque` for such a switch avoids the exact traces.
+**Fix.** `UsableHashes` treats the hash of a Linux VTEP as opaque. It does the same for any VTEP on a shortest path from another switch to a VTEP.
+Reported egress interfaces still give the uplink.
 
-**Test.** `LinuxMultipathTest.tracesAllUplinksOfAVtep` is expected to fail. It uses no kernel, and requires that the trace keeps every uplink possible.
+**Test.** `LinuxMultipathTest.tracesAllUplinksOfAVtep` and `BundledTracingTest.usesTheStatedHashOfAVtepOnlyIfNoTunnelCrossesIt`. The reproduction
+with a kernel was not repeated.
+
+**Cost.** A border leaf's hash is not used for its own hosts' flows either.

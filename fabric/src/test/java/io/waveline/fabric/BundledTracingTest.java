@@ -133,6 +133,43 @@ final class BundledTracingTest {
         .hasMessageContaining("must have the same vtep_address");
   }
 
+  /** The border leaf hashes the outer header of the tunnel from t1 to t2. */
+  @Test
+  void usesTheStatedHashOfAVtepOnlyIfNoTunnelCrossesIt() {
+    Topology underlay =
+        BundledTopologyTest.parseTopology(
+            """
+            name,role,region,address,ecmp_hash,ecmp_seed,sampling_mode,sampling_interval
+            t1,tor,east,,murmur3,1,,
+            border,tor,east,,murmur3,2,,
+            t2,tor,west,,opaque,,,
+            s1,spine,east,,opaque,,,
+            s2,spine,east,,opaque,,,
+            h1,host,east,10.0.0.1,,,,
+            h2,host,west,10.0.1.1,,,,
+            h3,host,east,10.0.2.1,,,,
+            """,
+            """
+            id,a_device,a_ifindex,b_device,b_ifindex,speed_gbps
+            H1,h1,1,t1,1,25
+            H2,h2,1,t2,1,25
+            H3,h3,1,border,1,25
+            U1,t1,2,s1,1,100
+            U2,t1,3,s2,1,100
+            U3,border,2,s1,2,100
+            U4,border,3,s2,2,100
+            W1,border,4,t2,2,100
+            W2,border,5,t2,3,100
+            """);
+    Topology overlay =
+        createOverlay(underlay, Map.of("t1", "10.9.0.1", "t2", "10.9.0.2", "border", "10.9.0.3"));
+    FlowKey key = new FlowKey(IpAddress.parse("10.0.0.1"), IpAddress.parse("10.0.1.1"), 1, 2, 6);
+
+    assertThat(createTracer(overlay).traceFlow(key, 0, 0).hops())
+        .extracting(hop -> hop.directedLinks().length)
+        .containsExactly(1, 1, 1, 2, 1);
+  }
+
   private static Topology createOverlay(Topology underlay, Map<String, String> vtepsBySwitch) {
     TopologyBuilder builder = new TopologyBuilder();
     for (int index = 0; index < underlay.getDeviceCount(); index++) {

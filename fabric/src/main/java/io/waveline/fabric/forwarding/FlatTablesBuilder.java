@@ -43,7 +43,7 @@ public final class FlatTablesBuilder {
   }
 
   /** Starts with switches that have only unresolved entries. */
-  static FlatTablesBuilder createEmpty(Topology topology, int classCount) {
+  static FlatTablesBuilder createEmpty(Topology topology, EcmpHash[] hashes, int classCount) {
     int[] headers = new int[HEADER_LENGTH * topology.getSwitchCount()];
     for (int index = 0; index < topology.getSwitchCount(); index++) {
       Device device = topology.getDevice(index);
@@ -52,7 +52,7 @@ public final class FlatTablesBuilder {
               ? Ecmp.computeCrc32SeedTerm(device.ecmpSeed())
               : device.ecmpSeed();
       headers[HEADER_LENGTH * index + FlatTables.HASH_FUNCTION] =
-          switch (getUsableHash(topology, index)) {
+          switch (hashes[index]) {
             case MURMUR3 -> FlatTables.MURMUR3;
             case CRC32 -> FlatTables.CRC32;
             case LINUX_POLICY1, LINUX_POLICY3 -> FlatTables.LINUX;
@@ -66,13 +66,6 @@ public final class FlatTablesBuilder {
         new FlatTables(headers, unresolvedRow, new int[PAGE_LENGTH], new long[1]));
   }
 
-  /** The ECMP hash does not select the neighbor within a multi-chassis LAG. */
-  private static EcmpHash getUsableHash(Topology topology, int device) {
-    return topology.getBundles().hasMultiChassisLag(device)
-        ? EcmpHash.OPAQUE
-        : topology.getDevice(device).ecmpHash();
-  }
-
   /**
    * Appends the members of switch {@code device}. One whose hash is distrusted stays unresolved.
    */
@@ -82,7 +75,8 @@ public final class FlatTablesBuilder {
       return;
     }
     int memberOffset = members.size();
-    EcmpHash hash = getUsableHash(topology, device);
+    boolean isLinux = getTables().isLinux(device);
+    boolean isOpaque = getTables().isLearnable(device);
 
     Object2IntMap<int[]> groupEntries = createArrayMap();
     int[] runs = new int[2 * table.runStarts.length];
@@ -90,10 +84,10 @@ public final class FlatTablesBuilder {
       GroupTimeline timeline = table.timelines[run];
       int[] group = timeline.getLatestGroup();
       int entry =
-          hash.isLinux() && group.length > 1
+          isLinux && group.length > 1
               ? FlatTables.UNRESOLVED
               : groupEntries.computeIfAbsent(
-                  group, _ -> appendGroup(group, memberOffset, hash == EcmpHash.OPAQUE));
+                  group, _ -> appendGroup(group, memberOffset, isOpaque));
       boolean isChanged =
           entry != FlatTables.UNRESOLVED && timeline.getLastChangeMs() > table.firstRouteMs;
       runs[2 * run] = table.runStarts[run];

@@ -28,6 +28,7 @@ final class ViewCompiler {
   private final String[] regions;
   private final CompiledSwitch[] switches;
   private final boolean hasCrc32Switch;
+  private final EcmpHash[] usableHashes;
   private final boolean isParallel;
   private final MemberSet[] lagMembers;
   private final Map<Prefix, Range> rangeByPrefix = new ConcurrentHashMap<>();
@@ -71,11 +72,12 @@ final class ViewCompiler {
       hasCrc32 |= topology.getDevice(device).ecmpHash() == EcmpHash.CRC32;
     }
     hasCrc32Switch = hasCrc32;
+    usableHashes = UsableHashes.listHashes(topology);
     lagMembers = new MemberSet[topology.getBundles().size()];
     Arrays.setAll(
         lagMembers, lag -> new MemberSet(topology, topology.getBundles().getMembers(lag)));
     classes = new DestinationClasses(topology, /* isPerHost= */ false);
-    flatBuilder = FlatTablesBuilder.createEmpty(topology, classes.size());
+    flatBuilder = FlatTablesBuilder.createEmpty(topology, usableHashes, classes.size());
   }
 
   Topology getTopology() {
@@ -91,7 +93,7 @@ final class ViewCompiler {
       maxFlatSizeBytes = 0;
     }
     if (flatBuilder.getSizeBytes() >= maxFlatSizeBytes) {
-      flatBuilder = FlatTablesBuilder.createEmpty(topology, classes.size());
+      flatBuilder = FlatTablesBuilder.createEmpty(topology, usableHashes, classes.size());
       for (int device = 0; device < switches.length; device++) {
         flatBuilder.setTable(device, switches[device].table);
       }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
@@ -91,7 +90,6 @@ final class LinuxMultipathTest {
 
   /** The kernel hashes the outer packet, whose UDP source port no record states. */
   @Test
-  @ExpectedFailure(bug = "ingest-5", message = "possible uplinks of an encapsulated flow")
   void tracesAllUplinksOfAVtep() {
     Topology underlay = createTopology("3", "12345", "10.0.0.1", "10.0.1.1");
     TopologyBuilder builder = new TopologyBuilder();
