@@ -18,8 +18,8 @@ The timer travels to the next attempt as one more `SenderDelay`, which needed no
   at 35 s. On real processes the relay expired 0.5 s before the feed, and the longest lag was 48 s, of which 3 s is the relay's usual delay.
 - **No feed at all.** The localizer then advances the routing watermark for each window. That watermark was what kept a sender with a wrong clock from
   closing future windows, so the advance stops at the analyzers' confirmed time.
-- **A new cluster** waits for its first routes without a limit. Windows without any route would only consume the relays' spools. Once one region has
-  routes, a region that never had a feed expires like any other.
+- **A new cluster** first waited for its first routes without a limit, because windows without any route only consume the relays' spools. Its feeds
+  now expire like any other (bugs/known-36-cluster-without-routes.md).
 
 **Wrong at first.** The timer used the senders' delivery watermarks. In simulation seed 54, back-pressure held those at the oldest window, which had its
 routes and waited for the dead relay, so the two waits added up to 56.6 s. The timer now uses the relays' input watermarks.

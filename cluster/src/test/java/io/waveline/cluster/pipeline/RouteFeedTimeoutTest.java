@@ -9,7 +9,6 @@ import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.RoutePayload;
 import io.waveline.common.Windows;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
 import io.waveline.window.verdict.WindowLine;
@@ -99,11 +98,8 @@ class RouteFeedTimeoutTest {
   }
 
   @Test
-  void newClusterWaitsForItsFirstRoutesButNotForEveryRegion() {
+  void newClusterWaitsForEveryRegionUntilTheTimeout() {
     feeds.clear();
-    runSeconds(100);
-    assertThat(getState().getLastWindow()).isNull();
-
     feeds.put(List.of("east"), LongUnaryOperator.identity());
     runSeconds(43);
     assertThat(getState().getLastWindow()).isNull();
@@ -144,13 +140,17 @@ class RouteFeedTimeoutTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "known-36", message = "last window after 120 s")
   void newClusterPublishesWithUnknownRoutesIfNoFeedStarts() {
     feeds.clear();
 
     runSeconds(120);
 
     assertThat(getState().getLastWindow()).as("last window after 120 s").isNotNull();
+    assertThat(getState().getExpiredRouteFeeds()).isNotEmpty();
+
+    feeds.put(List.of(), LongUnaryOperator.identity());
+    assertThat(runSeconds(10)).isLessThanOrEqualTo(8_000);
+    assertThat(getState().getExpiredRouteFeeds()).isEmpty();
   }
 
   /** Returns the greatest age of the latest window's end. */

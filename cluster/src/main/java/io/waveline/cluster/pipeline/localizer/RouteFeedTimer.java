@@ -18,8 +18,7 @@ import org.slf4j.LoggerFactory;
  * Limits the time for which windows wait for a route feed, and logs that the feed has expired.
  *
  * <p>The timer runs only while routes are all that a window lacks: this node is in a majority, and
- * a live sender has delivered the window. It never runs before the cluster's first routes, since no
- * record could be traced. See journal/decisions/route-feed-timeout.md.
+ * a live sender has delivered the window. See journal/decisions/route-feed-timeout.md.
  */
 public final class RouteFeedTimer {
   public static final long TIMEOUT_MS = 45_000;
@@ -133,16 +132,9 @@ public final class RouteFeedTimer {
   private boolean isWindowWaiting(long openWindowMs) {
 
     return services.membership().isReady()
-        && hasHadRoutes()
         && openWindowMs != ClusterState.NO_WINDOW
         && senders.findHighestLiveWatermarkMs() >= openWindowMs + Windows.LENGTH_MS
         && !state.isWindowRouted(findLastWindowMs(senders.findHighestInputMs()));
-  }
-
-  private boolean hasHadRoutes() {
-    return state.getRoutingWatermarkMs() != RouteLog.NO_WATERMARK
-        || state.getRegionWatermarksMs().values().stream()
-            .anyMatch(timeMs -> timeMs != RouteLog.NO_WATERMARK);
   }
 
   private boolean hasExpiredEveryFeed() {
