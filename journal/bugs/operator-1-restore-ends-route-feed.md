@@ -17,3 +17,13 @@ such routes in every cluster would hide wrong ifindexes in a new installation.
 **Test.** `RestoredInventoryTest`.
 
 **Cost.** In a cluster that was ever restored, a live feed with a wrong next hop gets a warning instead of exit status 2.
+
+## replica-4
+
+**Found** by an independent model testing restores. That cost lasted after the present inventory had been loaded, and a feed of a misspelled
+region retried for good.
+
+**Fix.** The route log records that a topology was loaded after the restore, and the tolerance ends then. That state has its own version of the
+route log's encoding, which is written only once every member has analysis version 13.
+
+**Test.** `RestoredInventoryTest.refusesAWrongNextHopOnceTheInventoryHasBeenLoaded`.

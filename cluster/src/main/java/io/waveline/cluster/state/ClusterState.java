@@ -618,6 +618,9 @@ public final class ClusterState {
       long fromMs = getEffectiveMs(change.fromMs());
       routes.assignFeeds(getTopologyHash(fromMs), change.topologyHash(), fromMs);
     }
+    if (isRestored()) {
+      routes.recordInventoryAfterRestore(getLogVersion());
+    }
     return setVersion(topologies, change.fromMs(), change.topologyHash());
   }
 

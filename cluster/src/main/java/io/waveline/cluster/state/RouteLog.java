@@ -45,6 +45,9 @@ public final class RouteLog {
    */
   private static final long VERSION_4_MARKER = Long.MIN_VALUE + 4;
 
+  /** Version 5 has the fields of version 4, and is written if {@link #hasInventoryAfterRestore}. */
+  private static final long VERSION_5_MARKER = Long.MIN_VALUE + 5;
+
   /**
    * An expired feed is awaited again once it is at most this far behind. The other feeds would
    * otherwise keep the watermark ahead of one that is always a little slower.
@@ -74,6 +77,7 @@ public final class RouteLog {
 
   private long version1EntryCount;
   private long generation;
+  private boolean hasInventoryAfterRestore;
 
   private final BooleanSupplier isTrackingFeeds;
 
@@ -373,8 +377,18 @@ public final class RouteLog {
     }
   }
 
+  /** Records that a topology was loaded into a restored cluster. */
+  void recordInventoryAfterRestore(int logVersion) {
+    hasInventoryAfterRestore = logVersion >= MIN_VERSION_WITH_AWAITED_TABLES;
+  }
+
+  boolean hasInventoryAfterRestore() {
+    return hasInventoryAfterRestore;
+  }
+
   void markRestored(int logVersion) {
     writers.fenceAll();
+    hasInventoryAfterRestore = false;
     entries.add(
         new Entry(
             watermarkMs,
@@ -422,7 +436,9 @@ public final class RouteLog {
   }
 
   void writeTo(BinaryWriter writer) {
-    writer.writeLong(VERSION_4_MARKER).writeLong(retainedFromMs);
+    writer
+        .writeLong(hasInventoryAfterRestore ? VERSION_5_MARKER : VERSION_4_MARKER)
+        .writeLong(retainedFromMs);
     expiredFeeds.writeTo(writer);
     writers.writeTo(writer);
     writer
@@ -446,7 +462,8 @@ public final class RouteLog {
     generation++;
     reloadCount++;
     watermarkMs = reader.readLong();
-    boolean isVersion4 = watermarkMs == VERSION_4_MARKER;
+    hasInventoryAfterRestore = watermarkMs == VERSION_5_MARKER;
+    boolean isVersion4 = watermarkMs == VERSION_4_MARKER || hasInventoryAfterRestore;
     retainedFromMs = isVersion4 ? reader.readLong() : Long.MIN_VALUE;
     expiredFeeds = isVersion4 ? ExpiredFeeds.readFrom(reader) : new ExpiredFeeds();
     writers = isVersion4 ? RouteWriters.readFrom(reader) : new RouteWriters();

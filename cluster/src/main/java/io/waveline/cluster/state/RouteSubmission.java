@@ -40,6 +40,6 @@ public record RouteSubmission(
    * no difference from it may end a stream.
    */
   boolean toleratesInventoryMismatch(ClusterState state) {
-    return isStream() && state.isRestored();
+    return isStream() && state.isRestored() && !state.getRoutes().hasInventoryAfterRestore();
   }
 }

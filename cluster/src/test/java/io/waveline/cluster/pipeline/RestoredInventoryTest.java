@@ -2,6 +2,7 @@ package io.waveline.cluster.pipeline;
 
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.cluster.state.Command;
 import io.waveline.fabric.Prefix;
@@ -72,6 +73,22 @@ final class RestoredInventoryTest {
     writes.setTopology(TestFabric.assignRouteFeed("new", List.of("spine")), Command.NEXT_WINDOW);
 
     waitUntilTablesAreCommitted();
+  }
+
+  @Test
+  void refusesAWrongNextHopOnceTheInventoryHasBeenLoaded() throws IOException {
+    writes.setTopology(TestFabric.TOPOLOGY, Command.NEXT_WINDOW);
+    assertThat(TestBackups.loadRoutes(cluster).getWatermarkMs()).isEqualTo(getWindowStartMs(2));
+    RouteUpdate route =
+        new RouteUpdate(TABLE_TIME_MS, "spine", Prefix.parse("10.0.0.0/8"), new int[] {777});
+
+    cluster
+        .startSender("feed", 0, 0)
+        .sender
+        .addRoutes(RouteBatch.of(List.of(route), TABLE_TIME_MS));
+
+    assertThatThrownBy(() -> cluster.simulation.runFor(10_000))
+        .hasMessageContaining("next hop 777");
   }
 
   private void waitUntilTablesAreCommitted() {
