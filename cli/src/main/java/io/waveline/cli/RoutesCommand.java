@@ -1,5 +1,6 @@
 package io.waveline.cli;
 
+import io.waveline.cluster.state.ArchivedRoutes;
 import io.waveline.cluster.state.Backup;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
@@ -125,7 +126,22 @@ final class RoutesCommand {
       name = "export",
       description =
           "Prints the cluster's retained routing history, with its unknown spans, as routes.jsonl lines.")
-  void exportRoutes(@Mixin ClusterOptions cluster) throws IOException {
+  void exportRoutes(
+      @Mixin ClusterOptions cluster,
+      @Option(
+              names = "--from-ms",
+              paramLabel = "TIME",
+              description = "The start, up to 7 days back; default: about an hour ago.")
+          @Nullable Long fromMs,
+      @Option(
+              names = "--to-ms",
+              paramLabel = "TIME",
+              description = "With --from-ms, the end; default: the routing watermark.")
+          @Nullable Long toMs)
+      throws IOException {
+    if (fromMs == null && toMs != null) {
+      throw new InvalidInputException("--to-ms needs --from-ms");
+    }
     record Routing(RoutingHistory history, Topology topology) {}
     try (ClusterClient client = cluster.openClient(Permission.READ)) {
       Routing routing =
@@ -133,7 +149,11 @@ final class RoutesCommand {
               client,
               (snapshot, blobs) ->
                   new Routing(
-                      Backup.loadRoutes(snapshot, blobs), Backup.loadTopology(snapshot, blobs)));
+                      fromMs == null
+                          ? Backup.loadRoutes(snapshot, blobs)
+                          : ArchivedRoutes.loadRoutes(
+                              snapshot, blobs, fromMs, toMs == null ? Long.MAX_VALUE : toMs),
+                      Backup.loadTopology(snapshot, blobs)));
       RouteFeedWriter writer = new RouteFeedWriter(new FileOutputStream(FileDescriptor.out));
       HistoryExport.writeFeed(routing.history(), routing.topology(), writer);
       writer.flush();

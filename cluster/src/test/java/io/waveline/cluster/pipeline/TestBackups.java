@@ -1,6 +1,7 @@
 package io.waveline.cluster.pipeline;
 
 import io.waveline.cluster.Analyzer;
+import io.waveline.cluster.state.ArchivedRoutes;
 import io.waveline.cluster.state.Backup;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.forwarding.RoutingHistory;
@@ -26,6 +27,13 @@ final class TestBackups {
     Analyzer leader = cluster.getAnalyzer(cluster.getLeaderId());
     return Backup.loadRoutes(
         leader.getState().encodeSnapshot(), hash -> fetchBlob(cluster, leader, hash));
+  }
+
+  static RoutingHistory loadRoutes(PipelineCluster cluster, long fromMs, long toMs)
+      throws IOException {
+    Analyzer leader = cluster.getAnalyzer(cluster.getLeaderId());
+    return ArchivedRoutes.loadRoutes(
+        leader.getState().encodeSnapshot(), hash -> fetchBlob(cluster, leader, hash), fromMs, toMs);
   }
 
   static void restoreDisk(PipelineCluster cluster, int id, byte[] content) throws IOException {
