@@ -4,6 +4,7 @@ import io.waveline.cluster.state.ArchivePage;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
+import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.RoutingReplica;
 import io.waveline.cluster.state.StateLog;
 import io.waveline.common.Windows;
@@ -49,17 +50,40 @@ public final class Archiver {
       return;
     }
     long startMs = Math.max(state.getArchive().getEndMs(), state.getFirstRecentWindowStartMs());
-    long endMs = state.findUniformSpanEndMs(startMs, WINDOWS_PER_PAGE);
+    while (isVerdictLost(startMs)) {
+      startMs = state.findUniformSpanEndMs(startMs, 1);
+    }
+    long endMs = findPageEndMs(startMs);
     // An operator can still add events to the latest window.
     long latestMs = state.getNextWindowStartMs() - Windows.LENGTH_MS;
     if (state.getRoutes().getRetainedFromMs() > startMs) {
       // These routes have left the memory, so every query would decode a snapshot.
       endMs = Math.min(endMs, latestMs);
     }
-    if (startMs < endMs && endMs <= latestMs) {
+    // An older build would omit the fields of the verdicts that it does not know.
+    if (startMs < endMs
+        && endMs <= latestMs
+        && state.getAnalysisVersion(endMs - Windows.LENGTH_MS)
+            <= membership.getLocalAnalysisVersion()) {
       isBusy = true;
       new PageBuilder(sources, startMs, endMs, this::proposePage, this::scheduleRetry).buildPage();
     }
+  }
+
+  /** A page ends before a window without a verdict, so that the archive lacks only that window. */
+  private long findPageEndMs(long startMs) {
+    ClusterState state = stateLog.getState();
+    long maxEndMs = state.findUniformSpanEndMs(startMs, WINDOWS_PER_PAGE);
+    long endMs = startMs;
+    while (endMs < maxEndMs && !isVerdictLost(endMs)) {
+      endMs = state.findUniformSpanEndMs(endMs, 1);
+    }
+    return Math.min(endMs, maxEndMs);
+  }
+
+  private boolean isVerdictLost(long windowStartMs) {
+    CommittedWindow window = stateLog.getState().getRecentWindow(windowStartMs);
+    return window != null && sources.blobs().isLost(window.verdictHash());
   }
 
   private void proposePage(ArchivePage page, List<byte[]> newBlobs) {

@@ -1,9 +1,12 @@
 package io.waveline.cluster.pipeline;
 
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.waveline.cluster.Analyzer;
+import io.waveline.cluster.state.ArchivePage;
 import io.waveline.cluster.state.Backup;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.common.ContentHash;
@@ -55,6 +58,26 @@ class LostBlobBackupTest {
     sender.sendWindows(WINDOW_COUNT, WINDOW_COUNT + 1);
     cluster.waitUntil(sender::isResolved);
     cluster.assertOfflineDigests(0, WINDOW_COUNT + 1);
+  }
+
+  @Test
+  void archiveOmitsOnlyTheWindowOfALostVerdict() throws IOException {
+    ClusterState state = cluster.getAnalyzer(0).getState();
+    ContentHash verdictHash = state.getRecentWindow(getWindowStartMs(10)).verdictHash();
+    cluster.getMachine(0).kill();
+    cluster.getMachine(0).getDisk().corrupt("blobs/" + verdictHash);
+    cluster.startNode(0);
+    cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
+    cluster.endArchivePageAt(WINDOW_COUNT);
+    cluster.startSender().sendWindows(WINDOW_COUNT, WINDOW_COUNT + 2);
+
+    cluster.simulation.runFor(60_000);
+
+    assertThat(cluster.getAnalyzer(0).getState().getArchive().listPages())
+        .extracting(ArchivePage::startMs, ArchivePage::endMs)
+        .containsExactly(
+            tuple(getWindowStartMs(0), getWindowStartMs(10)),
+            tuple(getWindowStartMs(11), getWindowStartMs(WINDOW_COUNT)));
   }
 
   @Test

@@ -144,6 +144,17 @@ final class PipelineCluster {
     waitUntil(() -> getAnalyzer(0).getState().isWindowRouted(getWindowStartMs(0)));
   }
 
+  /**
+   * Changes the settings from {@code window} on, because an archive page has one version of them.
+   */
+  void endArchivePageAt(int window) {
+    AnalysisSettings settings = AnalysisSettings.withDefaults(null, null, null, null, 1);
+    getAnalyzer(getLeaderId())
+        .getStateLog()
+        .propose(new Command.SetSettings(settings, getWindowStartMs(window)), _ -> {});
+    simulation.runFor(2_000);
+  }
+
   static long getWindowStartMs(int window) {
     return Simulation.START_WALL_CLOCK_MS + window * Windows.LENGTH_MS;
   }

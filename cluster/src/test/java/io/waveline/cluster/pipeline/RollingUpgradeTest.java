@@ -8,6 +8,7 @@ import io.waveline.protocol.Frame.Outcome;
 import io.waveline.window.AnalysisSettings;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,24 @@ class RollingUpgradeTest {
     assertThat(cluster.getAnalyzer(2).isReady()).isFalse();
     assertThat(cluster.getAnalyzer(2).getRefusal().resultNow())
         .contains("activated analysis version " + NEW_VERSION);
+  }
+
+  /** It would omit the fields of the verdicts that its build does not know. */
+  @Test
+  void olderLeaderArchivesNoWindowOfANewerVersion() {
+    int leaderId = cluster.getLeaderId();
+    cluster.listRunningIds().stream()
+        .filter(id -> id != leaderId)
+        .forEach(id -> restartNode(id, NEW_VERSION));
+    cluster.endArchivePageAt(2);
+    IntStream.range(0, 4).forEach(this::publishWindow);
+    cluster.simulation.runFor(5_000);
+    assertThat(cluster.getLeaderId()).isEqualTo(leaderId);
+    assertThat(cluster.getAnalyzer(leaderId).getState().getArchive().listPages()).isEmpty();
+
+    restartNode(leaderId, NEW_VERSION);
+
+    cluster.waitUntil(() -> !cluster.getAnalyzer(0).getState().getArchive().listPages().isEmpty());
   }
 
   @Test
