@@ -13,3 +13,8 @@ distance differ is printed with `possible_next_hops`. Any other entry is the sam
 fabrics. Three tests of `LiveDerivationTest` had asserted that only the two switches have unknown routes, and now name the others too.
 
 **Cost.** All tables are derived once more when a doubt begins or ends, and distances twice while it lasts.
+
+## Host links
+
+`routes derive` still ignores the state of a host's link. With MLAG, the routes stay as they are when one of a host's two links is down. With
+host routes, they avoid that switch. The inventory and the events are the same in both.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.RoutingHistory;
@@ -131,6 +132,24 @@ final class BundledTracingTest {
     }
     assertThatThrownBy(() -> createOverlay(small, vteps))
         .hasMessageContaining("must have the same vtep_address");
+  }
+
+  /** The host dual has 10.8.0.0/24. Its addresses outside the /28 may still take either uplink. */
+  @Test
+  @ExpectedFailure(bug = "partial-host-route", message = "uplinks of an address outside the route")
+  void appliesARouteToAPartOfAHostsPrefixOnlyToThatPart() {
+    Topology topology =
+        BundledTopologyTest.parseTopology(
+            BundledTopologyTest.DEVICES.replace("murmur3", "opaque"),
+            BundledTopologyTest.LINKS.replaceAll("D2,.*\\n", ""));
+    Tracer tracer =
+        createTracer(
+            topology, new RouteUpdate(0, "t2", Prefix.parse("10.8.0.0/28"), new int[] {49}));
+    FlowKey key = new FlowKey(IpAddress.parse("fd00:1::9"), IpAddress.parse("10.8.0.40"), 1, 2, 6);
+
+    assertThat(tracer.traceFlow(key, 0, 0).hops().get(1).directedLinks())
+        .as("uplinks of an address outside the route")
+        .hasSize(2);
   }
 
   /** The border leaf hashes the outer header of the tunnel from t1 to t2. */
