@@ -231,12 +231,42 @@ final class LldpCabling {
         if (port == null || cabledPorts.contains(port)) {
           return;
         }
+        Port peer = Port.ofSide(link, Port.SIDES.get(1 - Port.SIDES.indexOf(side)));
+        if (hasOtherNeighbor(report, port, peer)) {
+          warnings.accept(
+              "link %s is removed, because %s has another neighbor than %s"
+                  .formatted(link.get("id"), port.getLabel(), peer.getLabel()));
+          return;
+        }
         link = link.withFields(port.toFields(side));
       }
     }
     warnings.accept(
         "link " + link.get("id") + " is kept although LLDP does not show it; --prune removes it");
     links.add(link);
+  }
+
+  /** Returns whether {@code port} has neighbors, and each rules out the cable to {@code peer}. */
+  private boolean hasOtherNeighbor(SwitchReport report, Port port, Port peer) {
+    List<Neighbor> neighbors =
+        report.neighbors().stream()
+            .filter(neighbor -> neighbor.localInterface().equals(port.name()))
+            .toList();
+    return !neighbors.isEmpty()
+        && neighbors.stream().allMatch(neighbor -> contradictsPeer(neighbor, peer));
+  }
+
+  private boolean contradictsPeer(Neighbor neighbor, Port peer) {
+    String switchName = switchNames.findName(neighbor.systemName()).orElse(null);
+    if (switchName == null) {
+      // A host may announce another name than the inventory has, and so may its virtual machines.
+      return config.switches().contains(peer.device()) && !neighbor.systemName().isEmpty();
+    }
+    return !switchName.equals(peer.device())
+        || (neighbor.portIdType().equals("ifname")
+            && !peer.name().isEmpty()
+            && !peer.name().equals(neighbor.portId())
+            && !reports.containsKey(switchName));
   }
 
   private Optional<String> findAddress(

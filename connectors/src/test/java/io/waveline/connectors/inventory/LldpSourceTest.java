@@ -134,6 +134,37 @@ class LldpSourceTest {
     assertThatThrownBy(() -> readDifference("", true)).hasMessageContaining("spine.neighbors");
   }
 
+  @ParameterizedTest
+  @CsvSource({"swp2, spine3, swp2", "swp2, spine, swp3", "swp3, spine, swp3"})
+  void removesACableWhosePortHearsASwitchWithoutAReport(
+      String localPort, String systemName, String remotePort) throws IOException {
+    readDifference("", false);
+    Files.delete(directory.resolve("spine.neighbors"));
+    writeNeighbors(
+        "leaf",
+        SPINE_1,
+        setPortId(
+            formatNeighbor(localPort, systemName, remotePort, "192.0.2.3", true),
+            "ifname",
+            remotePort));
+
+    assertThat(readDifference("", false))
+        .filteredOn(line -> line.startsWith("- link"))
+        .singleElement()
+        .asString()
+        .contains("leaf:" + localPort);
+    assertThat(warnings).anyMatch(warning -> warning.contains("is removed"));
+  }
+
+  @Test
+  void keepsTheCableOfAHostThatAnnouncesAnotherNameAsABridge() throws IOException {
+    readDifference("", false);
+    writeNeighbors(
+        "leaf", SPINE_1, SPINE_2, formatNeighbor("swp3", "hypervisor", "eth0", "10.0.0.1", true));
+
+    assertThat(readDifference("", false)).isEmpty();
+  }
+
   @Test
   void leavesOutAPortWhoseEndsDisagree() throws IOException {
     writeNeighbors("spine", LEAF_1, formatNeighbor("swp3", "leaf", "swp2", "192.0.2.1", true));
