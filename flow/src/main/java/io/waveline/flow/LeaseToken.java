@@ -4,8 +4,8 @@ import io.waveline.common.Windows;
 
 /**
  * A receiver's statement that a datagram arrived after the cluster had committed all windows before
- * some time. The datagram is then no copy of one that those windows counted, whatever any clock
- * says. The high half is the low half of the history id, and the low half is the time in windows.
+ * some time. A receiver may add the time that has provably elapsed since that commit. The high half
+ * is the low half of the history id, and the low half is the time in windows.
  */
 public final class LeaseToken {
   public static final long NONE = 0;

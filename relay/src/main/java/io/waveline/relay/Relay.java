@@ -105,6 +105,7 @@ public final class Relay implements Closeable {
   private final Spool spool;
   private final Intake intake;
   private final UdpReceiver receiver;
+  private final LeaseTokenClock tokenClock;
   private final SystemRuntime runtime;
   private final Network network;
   private final Forwarder forwarder;
@@ -214,6 +215,7 @@ public final class Relay implements Closeable {
     long heapBytes = Runtime.getRuntime().maxMemory();
     byte[] token = StateFiles.read(disk, LEASE_TOKEN_FILE);
     savedToken = token == null ? LeaseToken.NONE : new BinaryReader(token).readLong();
+    tokenClock = new LeaseTokenClock(savedToken, UdpReceiver.getMonotonicUs() / 1000);
     receiver =
         new UdpReceiver(
             config.resolveEndpoints(),
@@ -367,6 +369,8 @@ public final class Relay implements Closeable {
     if (stopSignal.await(MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
       return;
     }
+    receiver.setLeaseToken(
+        tokenClock.getToken(UdpReceiver.getMonotonicUs() / 1000, System.currentTimeMillis()));
     try {
       SenderState state = readSenderState();
       updateStatus(state);
@@ -545,7 +549,9 @@ public final class Relay implements Closeable {
     public void onCommitted(long committedMs) {
       intake.recordCommit(committedMs);
       FormerExporters former = formerExporters;
-      receiver.setLeaseToken(LeaseToken.encode(former.historyId(), committedMs));
+      long monotonicMs = UdpReceiver.getMonotonicUs() / 1000;
+      tokenClock.recordToken(LeaseToken.encode(former.historyId(), committedMs), monotonicMs);
+      receiver.setLeaseToken(tokenClock.getToken(monotonicMs, System.currentTimeMillis()));
       formerExporters = former.applyCommit(committedMs);
     }
 

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
+import io.waveline.common.Windows;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowRecord;
@@ -175,6 +176,36 @@ class RelayTest {
       assertThat(relay.getStatus().statuses()).containsOnlyKeys(OutcomeCounts.ACKED);
     }
     assertThat(countCommittedRecords()).isEqualTo(3 * FLOW_COUNT);
+  }
+
+  @Test
+  void advancesItsLeaseTokenWhileTheClusterCommitsNothing() throws Exception {
+    List<Datagram> datagrams = new ArrayList<>();
+    ExportEncoder exporter =
+        ExportEncoder.create(
+            ExportFormat.of(ExportProtocol.SFLOW5),
+            ModelCluster.LISTED_EXPORTER,
+            1,
+            0,
+            datagram -> datagrams.add(datagram.copy()));
+    long committedMs = Windows.getStartMs(System.currentTimeMillis() - 60_000);
+    clusterRuntime
+        .getLoop()
+        .execute(
+            () -> {
+              cluster.committedMs = committedMs;
+              cluster.routeWatermarkMs = committedMs;
+              cluster.acceptedAheadMs = 3_600_000;
+            });
+    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+        Relay relay = startRelay("relay")) {
+      while (clusterRuntime.call(() -> cluster.maxTokenMs) <= committedMs) {
+        exportRecords(exporter);
+        sendDatagrams(socket, datagrams, relay);
+        Thread.sleep(200);
+      }
+    }
+    assertThat(clusterRuntime.call(() -> cluster.committedMs)).isEqualTo(committedMs);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.fabric.routes.WriterStatus;
 import io.waveline.flow.FlowMessage;
+import io.waveline.flow.LeaseToken;
 import io.waveline.flow.MessageId;
 import io.waveline.protocol.Frame;
 import io.waveline.protocol.Frame.Outcome;
@@ -53,6 +54,8 @@ public final class ModelCluster {
   public long committedMs = NO_TIME;
   public long receivedBatchCount;
   public long heartbeatCount;
+  public long maxTokenMs;
+  public long acceptedAheadMs = WINDOWS_AHEAD * Windows.LENGTH_MS;
 
   public boolean isLookupFailing;
   public volatile boolean hasExporterList;
@@ -151,7 +154,7 @@ public final class ModelCluster {
     return new Frame.Status(
         placement == null ? 0 : placement.getAttempt(),
         committedMs,
-        committedMs == NO_TIME ? Long.MAX_VALUE : committedMs + WINDOWS_AHEAD * Windows.LENGTH_MS,
+        committedMs == NO_TIME ? Long.MAX_VALUE : committedMs + acceptedAheadMs,
         ROUTE_MARGIN_MS);
   }
 
@@ -166,6 +169,10 @@ public final class ModelCluster {
 
   private Frame acceptBatch(Connection connection, Frame.Batch batch) {
     receivedBatchCount++;
+    FlowMessage.forEach(
+        batch.messages(),
+        message ->
+            maxTokenMs = Math.max(maxTokenMs, LeaseToken.getCommittedMs(message.getLeaseToken())));
     if (batch.windowStartMs() < committedMs) {
       return lookUpBatch(batch);
     }
