@@ -86,6 +86,7 @@ final class ActiveSession {
       nextProbeMs = getMonotonicMs() + PROBE_INTERVAL_MS;
     }
     if (forwarder.isReady()) {
+      merger.setHistoryId(forwarder.getExporters().former().historyId());
       int discardedCount = merger.releaseDatagrams(forwarder::forwardDatagram);
       if (discardedCount > 0) {
         counts.add(Refusal.Reason.CLOCK_OFFSET.getLabel(), discardedCount, 0);
@@ -177,6 +178,7 @@ final class ActiveSession {
             forwarder.getSenderId(),
             topicId,
             merger.getReleasedUs(),
+            forwarder.getLaterTemplates(),
             forwarder.getExporters()),
         forwarder.getPendingUntilMs());
   }

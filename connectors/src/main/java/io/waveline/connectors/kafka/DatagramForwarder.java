@@ -40,7 +40,7 @@ final class DatagramForwarder implements AutoCloseable {
   private final BlockingSender sender;
   private final SeedRefresher seedRefresher;
   private final OutcomeCounts counts;
-  private Admission admission;
+  private final ResumedAdmission admission;
   private ProblemSummary problems = new ProblemSummary();
   private volatile AcceptedExporters exporters;
   private volatile boolean hasExporterList;
@@ -61,7 +61,7 @@ final class DatagramForwarder implements AutoCloseable {
     this.counts = counts;
     exporters = start.exporters();
     loop = runtime.getLoop();
-    admission = createAdmission(start.templates());
+    admission = new ResumedAdmission(settings, new MessageFilter(), start);
     sender =
         new BlockingSender(
             loop,
@@ -93,16 +93,7 @@ final class DatagramForwarder implements AutoCloseable {
 
   /** Call it after omitting datagrams, which may have changed templates. */
   void restartAdmission() {
-    admission.finish();
-    admission = createAdmission(admission.saveTemplates());
-  }
-
-  private Admission createAdmission(byte[] templates) {
-    Admission created = new Admission(settings, new MessageFilter());
-    if (templates.length > 0) {
-      created.restoreTemplates(templates);
-    }
-    return created;
+    admission.restart();
   }
 
   /** Returns whether the cluster has listed its switches, which must precede the first datagram. */
@@ -124,8 +115,11 @@ final class DatagramForwarder implements AutoCloseable {
         datagram,
         (high, low) -> exporters.getAcceptedFromMs(new IpAddress(high, low)) != Long.MAX_VALUE);
     latestCaptureMs = Math.max(latestCaptureMs, datagram.captureTimeUs / 1000);
-    admission.accept(datagram);
-    sender.advanceWatermark(admission.getWatermarkMs());
+    if (admission.acceptDatagram(datagram)) {
+      sender.advanceWatermark(admission.getCurrent().getWatermarkMs());
+    } else {
+      counts.add(Refusal.Reason.LATE.getLabel(), 1, 0);
+    }
   }
 
   /**
@@ -137,14 +131,15 @@ final class DatagramForwarder implements AutoCloseable {
       return;
     }
     isFlushed = true;
-    admission.finish();
+    Admission current = admission.getCurrent();
+    current.finish();
     if (latestExportMs > 0) {
       for (long timeMs = latestCaptureMs;
-          admission.getWatermarkMs() < Windows.getEndMs(latestExportMs);
+          current.getWatermarkMs() < Windows.getEndMs(latestExportMs);
           timeMs += 1000) {
-        admission.advanceTo(1000 * timeMs);
+        current.advanceTo(1000 * timeMs);
       }
-      sender.advanceWatermark(admission.getWatermarkMs());
+      sender.advanceWatermark(current.getWatermarkMs());
     }
     loop.execute(() -> sender.getSender().setInputIdle(true));
   }
@@ -168,7 +163,11 @@ final class DatagramForwarder implements AutoCloseable {
   }
 
   byte[] saveTemplates() {
-    return admission.saveTemplates();
+    return admission.getCurrent().saveTemplates();
+  }
+
+  LaterTemplates getLaterTemplates() {
+    return admission.getLaterTemplates();
   }
 
   long getSenderId() {

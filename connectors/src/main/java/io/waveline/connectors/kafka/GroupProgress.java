@@ -53,14 +53,7 @@ final class GroupProgress {
     Map<Integer, Long> offsets =
         consumer.assignment().stream()
             .collect(Collectors.toMap(TopicPartition::partition, consumer::position));
-    boolean isContinued = offsets.entrySet().containsAll(saved.offsets().entrySet());
-    return new ResumePoint(
-        offsets,
-        saved.templates(),
-        saved.senderId(),
-        topicId,
-        isContinued ? saved.releasedUs() : 0,
-        saved.exporters());
+    return saved.moveTo(offsets, topicId);
   }
 
   /**

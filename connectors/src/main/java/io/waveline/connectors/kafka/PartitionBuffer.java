@@ -1,6 +1,7 @@
 package io.waveline.connectors.kafka;
 
 import io.waveline.flow.Datagram;
+import io.waveline.flow.LeaseToken;
 import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
@@ -75,7 +76,7 @@ final class PartitionBuffer {
     if (openBlock.byteCount >= maxBytes / 4) {
       backlogProgressUs = Math.max(backlogProgressUs, openBlock.minTimeUs);
       fullBlock = openBlock;
-      minLaterTimesUs.headMap(fullBlock.firstOffset).clear();
+      minLaterTimesUs.headMap(Math.min(fullBlock.firstOffset, findReleasedOffset())).clear();
       openBlock = new Block();
     }
   }
@@ -94,9 +95,19 @@ final class PartitionBuffer {
     return entries.isEmpty() ? Long.MAX_VALUE : entries.element().getTimeUs();
   }
 
-  Datagram removeHead() {
-    Datagram datagram = entries.remove().datagram();
+  /**
+   * The datagram's lease token has the earliest time of its own and all later records, so that an
+   * inlet whose clock is ahead cannot make its copy look newer than the datagram that has counted.
+   */
+  Datagram removeHead(long historyId) {
+    Entry entry = entries.remove();
+    Datagram datagram = entry.datagram();
     bufferedBytes -= datagram.data.length;
+    datagram.leaseToken =
+        entry.isDoubtful()
+            ? LeaseToken.NONE
+            : LeaseToken.encode(
+                historyId, minLaterTimesUs.ceilingEntry(entry.offset()).getValue() / 1000);
     return datagram;
   }
 
@@ -123,7 +134,10 @@ final class PartitionBuffer {
     }
     Predicate<Entry> isAhead =
         entry -> {
-          long laterUs = minLaterTimesUs.ceilingEntry(entry.offset()).getValue();
+          long laterUs =
+              minLaterTimesUs
+                  .ceilingEntry(Math.max(entry.offset(), fullBlock.firstOffset))
+                  .getValue();
           return entry.getTimeUs() > laterUs + toleranceUs && laterUs + toleranceUs >= jumpedToUs;
         };
     long aheadBytes =

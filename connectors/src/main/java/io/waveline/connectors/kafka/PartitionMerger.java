@@ -3,6 +3,7 @@ package io.waveline.connectors.kafka;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.decoding.DatagramDecoder;
+import io.waveline.protocol.Frame;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +42,7 @@ final class PartitionMerger {
   private final long maxClockDifferenceMs;
   private final boolean isContinued;
   private long releasedUs;
+  private long historyId = Frame.NO_HISTORY;
 
   /** {@code releasedUs} is the latest capture time before {@code startOffsets}, or 0 if unknown. */
   PartitionMerger(
@@ -97,6 +99,11 @@ final class PartitionMerger {
     getPartition(partitionIndex).buffer.setReadUntilUs(timeUs);
   }
 
+  /** Sets the cluster's history, for the lease tokens of the datagrams that are released. */
+  void setHistoryId(long historyId) {
+    this.historyId = historyId;
+  }
+
   /** Returns the partitions without a usable record since the previous call. */
   List<Integer> takeSilentPartitions() {
     List<Integer> silent =
@@ -134,7 +141,7 @@ final class PartitionMerger {
       releasedUs = Math.max(releasedUs, timeUs);
       for (Partition partition : partitions.values()) {
         while (partition.buffer.getHeadTimeUs() <= timeUs) {
-          output.accept(partition.buffer.removeHead());
+          output.accept(partition.buffer.removeHead(historyId));
         }
       }
     }

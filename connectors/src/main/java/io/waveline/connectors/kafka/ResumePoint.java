@@ -14,6 +14,7 @@ import java.util.TreeMap;
  * @param senderId the sender for which the cluster need not wait once a successor has resumed, or 0
  * @param topicId the id of the topic that the offsets refer to, or empty if unknown
  * @param releasedUs the latest capture time that was forwarded, or 0 if unknown
+ * @param laterTemplates present from a reset of the offsets until its time is reached again
  * @param exporters lets a successor accept the switches that a restored cluster lacks
  */
 record ResumePoint(
@@ -22,12 +23,28 @@ record ResumePoint(
     long senderId,
     String topicId,
     long releasedUs,
+    LaterTemplates laterTemplates,
     AcceptedExporters exporters) {
   static final ResumePoint NONE =
-      new ResumePoint(Map.of(), new byte[0], 0, "", 0, AcceptedExporters.NONE);
+      new ResumePoint(Map.of(), new byte[0], 0, "", 0, LaterTemplates.NONE, AcceptedExporters.NONE);
 
   /** Earlier releases wrote and read only the fields up to the sender id. */
   private static final int VERSION = 1;
+
+  /** Returns the point from which a connector continues at {@code startOffsets}. */
+  ResumePoint moveTo(Map<Integer, Long> startOffsets, String startTopicId) {
+    boolean isContinued = startOffsets.entrySet().containsAll(offsets.entrySet());
+    return new ResumePoint(
+        startOffsets,
+        templates,
+        senderId,
+        startTopicId,
+        isContinued ? releasedUs : 0,
+        isContinued || releasedUs <= laterTemplates.fromUs()
+            ? laterTemplates
+            : new LaterTemplates(releasedUs, templates),
+        exporters);
+  }
 
   byte[] encode() {
     return Compression.compress(
@@ -42,6 +59,7 @@ record ResumePoint(
             .writeString(topicId)
             .writeLong(releasedUs)
             .writeRaw(exporters.encode())
+            .writeRaw(laterTemplates.encode())
             .toByteArray());
   }
 
@@ -55,14 +73,16 @@ record ResumePoint(
         .forEach(entry -> offsets.put(entry.getKey(), entry.getValue()));
     byte[] templates = reader.readBytes();
     long senderId = reader.readLong();
-    return reader.getRemaining() == 0
-        ? new ResumePoint(offsets, templates, senderId, "", 0, AcceptedExporters.NONE)
-        : new ResumePoint(
-            offsets,
-            templates,
-            senderId,
-            reader.readString(),
-            reader.readLong(),
-            AcceptedExporters.readFrom(reader));
+    if (reader.getRemaining() == 0) {
+      return new ResumePoint(
+          offsets, templates, senderId, "", 0, LaterTemplates.NONE, AcceptedExporters.NONE);
+    }
+    String topicId = reader.readString();
+    long releasedUs = reader.readLong();
+    AcceptedExporters exporters = AcceptedExporters.readFrom(reader);
+    LaterTemplates laterTemplates =
+        reader.getRemaining() == 0 ? LaterTemplates.NONE : LaterTemplates.readFrom(reader);
+    return new ResumePoint(
+        offsets, templates, senderId, topicId, releasedUs, laterTemplates, exporters);
   }
 }

@@ -42,7 +42,9 @@ class AcceptedExportersTest {
   }
 
   private static AcceptedExporters storeAndLoad(AcceptedExporters exporters) {
-    return ResumePoint.decode(new ResumePoint(Map.of(), new byte[0], 1, "", 0, exporters).encode())
+    return ResumePoint.decode(
+            new ResumePoint(Map.of(), new byte[0], 1, "", 0, LaterTemplates.NONE, exporters)
+                .encode())
         .exporters();
   }
 }

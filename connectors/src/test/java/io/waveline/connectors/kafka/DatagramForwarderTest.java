@@ -44,6 +44,7 @@ class DatagramForwarderTest {
             0,
             "",
             0,
+            LaterTemplates.NONE,
             AcceptedExporters.NONE.applyHistory(7, 0).applyList(listed));
     try (MovedCluster cluster = new MovedCluster();
         DatagramForwarder forwarder =

@@ -3,6 +3,7 @@ package io.waveline.connectors.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.flow.Datagram;
+import io.waveline.flow.LeaseToken;
 import io.waveline.flow.admission.AdmissionSettings;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -90,6 +91,27 @@ class PartitionMergerTest {
     }
 
     assertThat(releaseTimes()).containsExactly(100L);
+  }
+
+  /** The second inlet's clock is 15 minutes ahead. */
+  @Test
+  void givesADatagramNoLeaseTokenThatALaterRecordContradicts() {
+    merger.setHistoryId(7);
+    List.of(0, 1).forEach(partition -> merger.setReadUntilUs(partition, 2_000_000_000));
+    addRecord(0, 10, 100_000_000);
+    addRecord(0, 11, 1_000_000_000);
+    addRecord(0, 12, 105_000_000);
+    addRecord(0, 13, 1_005_000_000);
+    addRecord(1, 20, 1_010_000_000);
+
+    List<Long> tokens = new ArrayList<>();
+    merger.releaseDatagrams(datagram -> tokens.add(datagram.leaseToken));
+    assertThat(tokens)
+        .containsExactly(
+            LeaseToken.encode(7, 100_000),
+            LeaseToken.encode(7, 105_000),
+            LeaseToken.encode(7, 105_000),
+            LeaseToken.encode(7, 1_005_000));
   }
 
   /** The backlog lasts 120 s, and the smaller buffer holds about 10 s of it. */
