@@ -165,11 +165,16 @@ public final class Analyzer {
   /** Sets the first topology, or a later one as {@link Command.ChangeAtRevision} describes. */
   public void setTopology(
       EncodedTopology topology, long fromMs, long revision, Consumer<CommandResult> callback) {
+    setTopology(topology, new Command.SetTopology(topology.blobHash(), fromMs), revision, callback);
+  }
+
+  /** {@code change} sets {@code topology}, and is proposed unless that is the first. */
+  public void setTopology(
+      EncodedTopology topology, Command change, long revision, Consumer<CommandResult> callback) {
     routing.cacheTopology(topology);
     stateLog.proposeWithBlob(
         state.hasTopology()
-            ? new Command.ChangeAtRevision(
-                revision, new Command.SetTopology(topology.blobHash(), fromMs))
+            ? new Command.ChangeAtRevision(revision, change)
             : new Command.Initialize(topology.blobHash(), initialSettings),
         topology.blob(),
         callback);

@@ -275,17 +275,7 @@ class HttpApiTest {
   }
 
   private static HttpResponse<String> putTopology(String links) throws Exception {
-    String part =
-        "--x\r\nContent-Disposition: form-data; name=\"%s\"; filename=\"f\"\r\n\r\n%s\r\n";
-    return cluster.send(
-        cluster
-            .createRequest(0, "/api/v1/topology?from_ms=1800000000000&revision=" + getRevision())
-            .header("Content-Type", "multipart/form-data; boundary=x")
-            .PUT(
-                HttpRequest.BodyPublishers.ofString(
-                    part.formatted("devices", TestCluster.DEVICES)
-                        + part.formatted("links", links)
-                        + "--x--\r\n")));
+    return cluster.putTopology(TestCluster.DEVICES, links, 1_800_000_000_000L);
   }
 
   private static List<String> getField(String path, String field) throws Exception {

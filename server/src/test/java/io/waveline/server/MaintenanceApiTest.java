@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 class MaintenanceApiTest {
@@ -64,6 +66,30 @@ class MaintenanceApiTest {
     assertThat(getLinkState("core1")).isNotEqualTo("maintenance");
     assertThat(parseBody(cluster.send("DELETE", PATH + "/T-1", ""))).isEqualTo(ended);
     assertThat(parseBody(cluster.get(PATH))).isEqualTo(ended);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"link, core1", "device, s1", "region, west"})
+  void followsARenamedTargetUntilItIsEnded(String scope, String name) throws Exception {
+    parseBody(
+        postRequest(
+            "{'id':'a','%s':'%s','reason':'r','duration_ms':60000}".formatted(scope, name)));
+    cluster.publishWindow(1);
+
+    parseBody(
+        cluster.putTopology(
+            TestCluster.DEVICES.replace(name, "renamed"),
+            TestCluster.LINKS.replace(name, "renamed"),
+            0));
+    cluster.publishWindow(2);
+    cluster.publishWindow(3);
+
+    String link = scope.equals("link") ? "renamed" : "core1";
+    assertThat(getLinkState(link)).isEqualTo("maintenance");
+    JsonNode ended = parseBody(cluster.send("DELETE", PATH + "/a", ""));
+    assertThat(ended.path(scope).asString()).isEqualTo("renamed");
+    cluster.publishWindow(4);
+    assertThat(getLinkState(link)).isNotEqualTo("maintenance");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
+import io.waveline.common.Json;
 import io.waveline.common.Windows;
 import io.waveline.detector.step.RejectedMessages;
 import io.waveline.server.config.NodeSettings;
@@ -231,6 +232,20 @@ public final class TestCluster implements AutoCloseable {
             : AdvisoryChange.supersede(
                 links, AdvisoryCause.HOST_OR_LINK, AdvisoryReason.RECOVERED, EVIDENCE);
     commitWindow(windowIndex, Details.NONE, List.of(change));
+  }
+
+  HttpResponse<String> putTopology(String devices, String links, long fromMs) throws Exception {
+    long revision = Json.MAPPER.readTree(get("/api/v1/topology").body()).path("revision").asLong();
+    String part =
+        "--x\r\nContent-Disposition: form-data; name=\"%s\"; filename=\"f\"\r\n\r\n%s\r\n";
+    return send(
+        createRequest(0, "/api/v1/topology?from_ms=" + fromMs + "&revision=" + revision)
+            .header("Content-Type", "multipart/form-data; boundary=x")
+            .PUT(
+                HttpRequest.BodyPublishers.ofString(
+                    part.formatted("devices", devices)
+                        + part.formatted("links", links)
+                        + "--x--\r\n")));
   }
 
   void commitWindow(

@@ -29,6 +29,17 @@ public record Maintenance(
     return new Maintenance(id, link, device, region, reason, newStartMs, newEndMs);
   }
 
+  public Maintenance withTarget(MaintenanceTarget target) {
+    return new Maintenance(
+        id,
+        target.scope() == MaintenanceTarget.Scope.LINK ? target.name() : null,
+        target.scope() == MaintenanceTarget.Scope.DEVICE ? target.name() : null,
+        target.scope() == MaintenanceTarget.Scope.REGION ? target.name() : null,
+        reason,
+        startMs,
+        endMs);
+  }
+
   public boolean appliesToWindow(long windowStartMs) {
     return startMs < endMs && startMs < windowStartMs + Windows.LENGTH_MS && windowStartMs < endMs;
   }

@@ -69,8 +69,20 @@ final class AlarmLog {
       List<AlarmChange> changes,
       long publishedMs,
       Predicate<String> isConfirmed) {
-    changes.forEach(change -> mutedAlarmByLink.remove(change.link()));
-    List<AlarmChange> allChanges = new ArrayList<>(changes);
+    mutedAlarmByLink
+        .values()
+        .removeIf(muted -> muted.awaitsDetector() != null && window.endMs() >= muted.untilMs());
+    List<AlarmChange> allChanges = new ArrayList<>();
+    for (AlarmChange change : changes) {
+      MutedAlarm muted = mutedAlarmByLink.get(change.link());
+      if (muted == null || muted.awaitsDetector() == null) {
+        mutedAlarmByLink.remove(change.link());
+      } else if (change.reason() == null) {
+        mutedAlarmByLink.put(change.link(), muted.confirmRename());
+        continue;
+      }
+      allChanges.add(change);
+    }
     for (MutedAlarm muted : getMutedAlarms()) {
       if (window.status() == WindowLine.Status.COMPLETE
           && window.endMs() >= muted.untilMs()
@@ -80,6 +92,21 @@ final class AlarmLog {
       }
     }
     feed.apply(window, allChanges).forEach(event -> publishEvent(event, publishedMs));
+  }
+
+  /** A former id keeps its mute until the detector ends its alarm, since the id may return. */
+  void renameMutes(Renames renames) {
+    List<MutedAlarm> mutes = getMutedAlarms();
+    mutedAlarmByLink
+        .values()
+        .removeIf(
+            muted ->
+                muted.awaitsDetector() != null
+                    && !renames.mapLink(muted.alarm().link()).equals(muted.alarm().link()));
+    for (MutedAlarm muted : mutes) {
+      String link = renames.mapLink(muted.alarm().link());
+      mutedAlarmByLink.putIfAbsent(link, muted.renameLink(link));
+    }
   }
 
   void extendMutes(long startMs, long endMs) {
@@ -106,7 +133,8 @@ final class AlarmLog {
           new MutedAlarm(
               open,
               command.comment(),
-              Math.max(latestWindow.endMs(), command.muteStartMs()) + command.muteMs()));
+              Math.max(latestWindow.endMs(), command.muteStartMs()) + command.muteMs(),
+              null));
     }
     return true;
   }

@@ -49,6 +49,7 @@ public final class ClusterState {
 
   private static final int MIN_VERSION_WITH_CONFIRMED_ALARMS = 8;
   private static final int MIN_VERSION_WITH_FEED_ASSIGNMENTS = 10;
+  private static final int MIN_VERSION_WITH_RENAMES = 13;
 
   /** Up to this version, {@link Command.ActivateAnalysis} also activated the rules of the log. */
   private static final int MAX_VERSION_WITHOUT_LOG_ACTIVATION = 12;
@@ -412,7 +413,13 @@ public final class ClusterState {
           !hasTopology()
               && topologies.setValue(NO_WINDOW, initialize.topologyHash())
               && settings.setValue(NO_WINDOW, initialize.settings());
-      case Command.SetTopology change -> setTopology(change);
+      case Command.SetTopology change -> setTopology(change, Renames.NONE);
+      case Command.SetTopologyWithRenames renaming ->
+          isInEffect(renaming)
+              || (hasTopology()
+                  && getReplacedTopologyHash(renaming.change().fromMs())
+                      .equals(renaming.previousHash())
+                  && setTopology(renaming.change(), renaming.renames()));
       case Command.SetSettings change -> setVersion(settings, change.fromMs(), change.settings());
       case Command.ChangeAtRevision conditional -> applyAtRevision(conditional);
       case Command.AppendRoutes append -> {
@@ -584,6 +591,7 @@ public final class ClusterState {
     return switch (command) {
       case Command.SetTopology change ->
           topologies.hasOnlyValue(getEffectiveMs(change.fromMs()), change.topologyHash());
+      case Command.SetTopologyWithRenames renaming -> isInEffect(renaming.change());
       case Command.SetSettings change ->
           settings.hasOnlyValue(getEffectiveMs(change.fromMs()), change.settings());
       default -> false;
@@ -613,10 +621,27 @@ public final class ClusterState {
     return fromMs <= getNextWindowStartMs() ? getNextWindowStartMs() : Windows.getStartMs(fromMs);
   }
 
-  private boolean setTopology(Command.SetTopology change) {
+  /** Returns the topology that a change from {@code fromMs} on would replace first. */
+  public ContentHash getReplacedTopologyHash(long fromMs) {
+    return getTopologyHash(getEffectiveMs(fromMs));
+  }
+
+  /** Returns whether every member can apply {@link Command.SetTopologyWithRenames}. */
+  public boolean supportsRenames() {
+    return hasTopology() && getLogVersion() >= MIN_VERSION_WITH_RENAMES;
+  }
+
+  private void applyRenames() {
+    maintenance.applyRenames(getNextWindowStartMs(), alarms::renameMutes);
+  }
+
+  private boolean setTopology(Command.SetTopology change, Renames renames) {
     if (hasTopology() && !isInEffect(change)) {
       long fromMs = getEffectiveMs(change.fromMs());
       routes.assignFeeds(getTopologyHash(fromMs), change.topologyHash(), fromMs);
+      maintenance.scheduleRenames(
+          new ScheduledRenames(fromMs, getSettings(fromMs).getRoutingFromMs(fromMs), renames));
+      applyRenames();
     }
     if (isRestored()) {
       routes.recordInventoryAfterRestore(getLogVersion());
@@ -720,6 +745,7 @@ public final class ClusterState {
     extendMutes(gap.startMs(), gap.endMs());
     drains.advanceWindow(List.of(), gap.endMs(), gap.publishedMs());
     totals = totals.addIdleWindows((gap.endMs() - gap.startMs()) / Windows.LENGTH_MS);
+    applyRenames();
     return true;
   }
 
@@ -752,6 +778,7 @@ public final class ClusterState {
                 || line.findings().confirmedAlarms().contains(link));
     advisories.applyChanges(commit.line(), commit.advisoryChanges(), commit.publishedMs());
     drains.advanceWindow(observations, line.endMs(), commit.publishedMs());
+    applyRenames();
     return true;
   }
 

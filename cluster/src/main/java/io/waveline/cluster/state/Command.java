@@ -36,11 +36,18 @@ public sealed interface Command {
    */
   record SetTopology(ContentHash topologyHash, long fromMs) implements Command {}
 
+  /**
+   * Applies {@code change}, and moves maintenance and mutes to the new names from its first window
+   * on. Refused if that window has another topology than {@code previousHash}.
+   */
+  record SetTopologyWithRenames(SetTopology change, ContentHash previousHash, Renames renames)
+      implements Command {}
+
   /** Like {@link SetTopology}, for the analysis settings. */
   record SetSettings(AnalysisSettings settings, long fromMs) implements Command {}
 
   /**
-   * Applies a {@link SetTopology} or {@link SetSettings}, and advances {@link
+   * Applies a change of the topology or the settings, and advances {@link
    * ClusterState#getRevision}. Refused if {@code revision} is not the present one, unless the
    * change is already in effect. A delayed request therefore cannot revert a later one.
    */

@@ -53,6 +53,7 @@ final class CommandCodec {
 
   private static final int START_MAINTENANCE = 55;
   private static final int END_MAINTENANCE = 56;
+  private static final int SET_TOPOLOGY_WITH_RENAMES = 57;
 
   private static final int COMMIT_WINDOW_WITH_DRAINS = 90;
   private static final int REQUEST_DRAIN = 91;
@@ -72,6 +73,11 @@ final class CommandCodec {
       case Command.SetTopology change -> {
         change.topologyHash().writeTo(writer.writeByte(SET_TOPOLOGY));
         writer.writeLong(change.fromMs());
+      }
+      case Command.SetTopologyWithRenames renaming -> {
+        writer.writeByte(SET_TOPOLOGY_WITH_RENAMES).writeBytes(encode(renaming.change()));
+        renaming.previousHash().writeTo(writer);
+        renaming.renames().writeTo(writer);
       }
       case Command.SetSettings change -> {
         change.settings().writeTo(writer.writeByte(SET_SETTINGS));
@@ -214,6 +220,11 @@ final class CommandCodec {
       case INITIALIZE ->
           new Command.Initialize(ContentHash.readFrom(reader), AnalysisSettings.readFrom(reader));
       case SET_TOPOLOGY -> new Command.SetTopology(ContentHash.readFrom(reader), reader.readLong());
+      case SET_TOPOLOGY_WITH_RENAMES ->
+          new Command.SetTopologyWithRenames(
+              (Command.SetTopology) decode(reader.readBytes()),
+              ContentHash.readFrom(reader),
+              Renames.readFrom(reader));
       case SET_SETTINGS ->
           new Command.SetSettings(AnalysisSettings.readFrom(reader), reader.readLong());
       case CHANGE_AT_REVISION ->

@@ -4,11 +4,14 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.window.Maintenance;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** The periods of maintenance. No command changes how they apply to a committed window. */
@@ -24,6 +27,12 @@ public final class MaintenanceLog implements SnapshotPart {
   /** In the order of their commands. Starts and ends are those of windows. */
   private final Map<String, Maintenance> periodById = new LinkedHashMap<>();
 
+  /** The parts of periods from before a rename of their targets. They have the period's id. */
+  private final List<Maintenance> formerParts = new ArrayList<>();
+
+  /** In order. All are later than the next window, whose names {@link #periodById} has. */
+  private final List<ScheduledRenames> scheduledRenames = new ArrayList<>();
+
   /** Outlasts its period, because an archive page can have the end that was planned before. */
   private final SequencedMap<PeriodKey, Long> earlyEndMsByKey = new LinkedHashMap<>();
 
@@ -36,16 +45,24 @@ public final class MaintenanceLog implements SnapshotPart {
 
   MaintenanceLog() {}
 
-  /** Returns the scheduled, the active and the retained periods. */
+  /**
+   * Returns the scheduled, the active and the retained periods. One whose target is renamed has a
+   * part for each name, in the order of time.
+   */
   public List<Maintenance> listPeriods() {
-    return List.copyOf(periodById.values());
+    List<Maintenance> periods = new ArrayList<>(formerParts);
+    for (Maintenance period : periodById.values()) {
+      for (ScheduledRenames scheduled : scheduledRenames) {
+        period = scheduled.continuePeriod(period, periods::add);
+      }
+      periods.add(period);
+    }
+    return Collections.unmodifiableList(periods);
   }
 
   /** Returns the periods that apply to the window at {@code windowStartMs}. */
   public List<Maintenance> listPeriods(long windowStartMs) {
-    return periodById.values().stream()
-        .filter(period -> period.appliesToWindow(windowStartMs))
-        .toList();
+    return listPeriods().stream().filter(period -> period.appliesToWindow(windowStartMs)).toList();
   }
 
   /**
@@ -54,7 +71,7 @@ public final class MaintenanceLog implements SnapshotPart {
    */
   public List<Maintenance> listActivePeriods(long nextWindowStartMs) {
     long nextMs = Math.max(0, nextWindowStartMs);
-    return periodById.values().stream()
+    return listPeriods().stream()
         .filter(
             period ->
                 period.appliesToWindow(nextMs)
@@ -101,16 +118,44 @@ public final class MaintenanceLog implements SnapshotPart {
     long endMs = Math.max(nextWindowStartMs, Windows.getEndMs(command.endMs() - 1));
     if (period != null && endMs < period.endMs()) {
       periodById.put(period.id(), period.withSpan(Math.min(period.startMs(), endMs), endMs));
-      earlyEndMsByKey.putLast(PeriodKey.of(period), endMs);
-      if (earlyEndMsByKey.size() > MAX_EARLY_END_COUNT) {
-        earlyEndMsByKey.pollFirstEntry();
-      }
+      recordEarlyEnd(period, endMs);
       onChange.accept(Math.max(period.startMs(), endMs));
     }
     return period != null;
   }
 
+  private void recordEarlyEnd(Maintenance period, long endMs) {
+    earlyEndMsByKey.putLast(PeriodKey.of(period), endMs);
+    if (earlyEndMsByKey.size() > MAX_EARLY_END_COUNT) {
+      earlyEndMsByKey.pollFirstEntry();
+    }
+  }
+
+  /** Adds the renames of a new topology, which cancels those of later ones. */
+  void scheduleRenames(ScheduledRenames added) {
+    scheduledRenames.removeIf(scheduled -> scheduled.fromMs() > added.fromMs());
+    if (!added.renames().isEmpty()) {
+      scheduledRenames.add(added);
+    }
+  }
+
+  /** Applies the renames that are due, and passes each to {@code onApplied}. */
+  void applyRenames(long nextWindowStartMs, Consumer<Renames> onApplied) {
+    while (!scheduledRenames.isEmpty()
+        && scheduledRenames.getFirst().fromMs() <= nextWindowStartMs) {
+      ScheduledRenames due = scheduledRenames.removeFirst();
+      periodById.replaceAll((_, period) -> due.continuePeriod(period, this::addFormerPart));
+      onApplied.accept(due.renames());
+    }
+  }
+
+  private void addFormerPart(Maintenance part) {
+    formerParts.add(part);
+    recordEarlyEnd(part, part.endMs());
+  }
+
   void discardExpired(long firstRecentWindowMs) {
+    formerParts.removeIf(part -> part.endMs() + RETENTION_MS < firstRecentWindowMs);
     periodById.values().removeIf(period -> period.endMs() + RETENTION_MS < firstRecentWindowMs);
     earlyEndMsByKey
         .values()
@@ -132,12 +177,19 @@ public final class MaintenanceLog implements SnapshotPart {
                 .writeString(entry.getKey().id())
                 .writeLong(entry.getKey().startMs())
                 .writeLong(entry.getValue()));
+    if (!formerParts.isEmpty() || !scheduledRenames.isEmpty()) {
+      writer
+          .writeList(formerParts, CommandCodec::writeJson)
+          .writeList(scheduledRenames, ScheduledRenames::writeTo);
+    }
   }
 
   @Override
   public void clear() {
     periodById.clear();
     earlyEndMsByKey.clear();
+    formerParts.clear();
+    scheduledRenames.clear();
   }
 
   @Override
@@ -147,6 +199,10 @@ public final class MaintenanceLog implements SnapshotPart {
         .forEach(period -> periodById.put(period.id(), period));
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       earlyEndMsByKey.put(new PeriodKey(reader.readString(), reader.readLong()), reader.readLong());
+    }
+    if (reader.getRemaining() > 0) {
+      formerParts.addAll(reader.readList(input -> CommandCodec.readJson(input, Maintenance.class)));
+      scheduledRenames.addAll(reader.readList(ScheduledRenames::readFrom));
     }
   }
 }

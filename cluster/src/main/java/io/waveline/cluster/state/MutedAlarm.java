@@ -3,6 +3,7 @@ package io.waveline.cluster.state;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.AlarmEvent;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An alarm that an operator has closed while the detector has seen no recovery. The detector raises
@@ -11,8 +12,11 @@ import java.util.Objects;
  * @param alarm the {@code raised} event
  * @param untilMs the first complete window that ends at or after this time, and shows the fault,
  *     raises the alarm again
+ * @param awaitsDetector true from a rename of the link until the detector has an alarm for the new
+ *     id, and otherwise null
  */
-public record MutedAlarm(AlarmEvent alarm, String comment, long untilMs) {
+public record MutedAlarm(
+    AlarmEvent alarm, String comment, long untilMs, @Nullable Boolean awaitsDetector) {
   private static final String CAVEAT =
       "An operator closed an earlier alarm, and the link has not recovered since. The fault shows in this window; the counts are that alarm's.";
 
@@ -24,7 +28,16 @@ public record MutedAlarm(AlarmEvent alarm, String comment, long untilMs) {
    */
   MutedAlarm skipUnobservedTime(long startMs, long endMs) {
     long remainingMs = Math.clamp(untilMs - startMs, 0, OBSERVED_PERIOD_MS);
-    return new MutedAlarm(alarm, comment, Math.max(untilMs, endMs + remainingMs));
+    return new MutedAlarm(alarm, comment, Math.max(untilMs, endMs + remainingMs), awaitsDetector);
+  }
+
+  MutedAlarm renameLink(String link) {
+    return new MutedAlarm(alarm.withLink(link), comment, untilMs, Boolean.TRUE);
+  }
+
+  /** Returns this mute after the detector has raised its own alarm for the new id. */
+  MutedAlarm confirmRename() {
+    return new MutedAlarm(alarm, comment, untilMs, null);
   }
 
   AlarmChange createRaise() {

@@ -62,10 +62,11 @@ public final class MaintenanceEndpoints {
     MaintenanceFields fields =
         new MaintenanceFields(Requests.openBody(context, Requests.MAX_JSON_BYTES).readAllBytes());
     Maintenance period = parseRequest(fields);
+    awaitAdmission(period.startMs());
+    // The target can be renamed during the wait.
     if (!period.getTarget().existsIn(LinkEndpoints.loadCurrentTopology(node))) {
       throw new NotFoundResponse("the topology has no " + period.getTarget());
     }
-    awaitAdmission(period.startMs());
     // A duration counts from the end of the wait.
     Maintenance admitted = parseRequest(fields);
     if (!node.commit(new Command.StartMaintenance(admitted))) {
@@ -146,7 +147,7 @@ public final class MaintenanceEndpoints {
         context,
         listViews().stream()
             .filter(view -> view.period.id().equals(id))
-            .findFirst()
+            .reduce((earlier, later) -> earlier.state == State.ENDED ? later : earlier)
             .orElseThrow(() -> createUnknownIdError(id)));
   }
 

@@ -9,6 +9,7 @@ import io.javalin.http.UploadedFile;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.EncodedTopology;
+import io.waveline.cluster.state.Renames;
 import io.waveline.cluster.state.UploadBudget;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
@@ -131,12 +132,26 @@ public final class TopologyEndpoints {
         topology = EncodedTopology.of(Topology.parse(devices, links));
       }
       node.awaitFenceAdmission();
+      Command change = createChange(topology, fromMs);
       if (!node.commit(
-          (analyzer, callback) -> analyzer.setTopology(topology, fromMs, revision, callback))) {
+          (analyzer, callback) -> analyzer.setTopology(topology, change, revision, callback))) {
         throw createRevisionError(revision);
       }
     }
     sendVersions(context);
+  }
+
+  private Command createChange(EncodedTopology topology, long fromMs) {
+    Command.SetTopology change = new Command.SetTopology(topology.blobHash(), fromMs);
+    if (!node.query(analyzer -> analyzer.getState().supportsRenames())) {
+      return change;
+    }
+    ContentHash previousHash =
+        node.query(analyzer -> analyzer.getState().getReplacedTopologyHash(fromMs));
+    Renames renames = Renames.compareTopologies(loadTopology(previousHash), topology.topology());
+    return renames.isEmpty()
+        ? change
+        : new Command.SetTopologyWithRenames(change, previousHash, renames);
   }
 
   private static byte[] readPart(Context context, String name) throws IOException {

@@ -41,8 +41,17 @@ public record AlarmEvent(
   public record Window(long startMs, long endMs) {}
 
   public AlarmEvent withPublication(@Nullable Long newOffset, @Nullable Long newPublishedMs) {
+    return copyEvent(link, newOffset, newPublishedMs);
+  }
+
+  public AlarmEvent withLink(String newLink) {
+    return copyEvent(newLink, offset, publishedMs);
+  }
+
+  private AlarmEvent copyEvent(
+      String newLink, @Nullable Long newOffset, @Nullable Long newPublishedMs) {
     return new AlarmEvent(
-        link,
+        newLink,
         sequence,
         type,
         supersedes,

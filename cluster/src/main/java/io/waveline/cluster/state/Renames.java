@@ -1,0 +1,97 @@
+package io.waveline.cluster.state;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.topology.TopologyChange;
+import io.waveline.fabric.Topology;
+import io.waveline.window.MaintenanceTarget;
+import io.waveline.window.MaintenanceTarget.Scope;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The links, devices and regions that a change of the topology keeps under another name. */
+public record Renames(Map<MaintenanceTarget, String> newNameByTarget) {
+  public static final Renames NONE = new Renames(Map.of());
+
+  /** Takes too long for the event loop in a large fabric. */
+  public static Renames compareTopologies(Topology previous, Topology current) {
+    TopologyChange change = new TopologyChange(previous, current);
+    Map<MaintenanceTarget, String> names = new LinkedHashMap<>();
+    for (int link = 0; link < previous.getLinkCount(); link++) {
+      if (change.hasOtherId(link)) {
+        names.put(
+            new MaintenanceTarget(Scope.LINK, previous.getLinkId(link)),
+            current.getLinkId(change.mapDirectedLink(2 * link) >> 1));
+      }
+    }
+    Map<String, Set<String>> newRegionsByRegion = new LinkedHashMap<>();
+    Map<String, Set<String>> formerRegionsByRegion = new HashMap<>();
+    for (int device = 0; device < previous.getDeviceCount(); device++) {
+      int target = change.mapDevice(device);
+      if (target == Topology.NONE) {
+        continue;
+      }
+      String name = previous.getDeviceName(device);
+      if (!name.equals(current.getDeviceName(target))) {
+        names.put(new MaintenanceTarget(Scope.DEVICE, name), current.getDeviceName(target));
+      }
+      String region = previous.getRegionName(device);
+      String newRegion = current.getRegionName(target);
+      newRegionsByRegion.computeIfAbsent(region, _ -> new HashSet<>()).add(newRegion);
+      formerRegionsByRegion.computeIfAbsent(newRegion, _ -> new HashSet<>()).add(region);
+    }
+    Set<String> currentRegions =
+        IntStream.range(0, current.getDeviceCount())
+            .mapToObj(current::getRegionName)
+            .collect(Collectors.toSet());
+    // A region that is split or merged is not renamed.
+    newRegionsByRegion.forEach(
+        (region, newRegions) -> {
+          String newRegion = newRegions.iterator().next();
+          if (!currentRegions.contains(region)
+              && newRegions.size() == 1
+              && Set.of(region).equals(formerRegionsByRegion.get(newRegion))) {
+            names.put(new MaintenanceTarget(Scope.REGION, region), newRegion);
+          }
+        });
+    return new Renames(names);
+  }
+
+  public boolean isEmpty() {
+    return newNameByTarget.isEmpty();
+  }
+
+  MaintenanceTarget mapTarget(MaintenanceTarget target) {
+    return new MaintenanceTarget(
+        target.scope(), newNameByTarget.getOrDefault(target, target.name()));
+  }
+
+  String mapLink(String link) {
+    return mapTarget(new MaintenanceTarget(Scope.LINK, link)).name();
+  }
+
+  void writeTo(BinaryWriter writer) {
+    writer.writeList(
+        newNameByTarget.entrySet(),
+        (entry, _) ->
+            writer
+                .writeString(entry.getKey().scope().name())
+                .writeString(entry.getKey().name())
+                .writeString(entry.getValue()));
+  }
+
+  static Renames readFrom(BinaryReader reader) {
+    Map<MaintenanceTarget, String> names = new LinkedHashMap<>();
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      names.put(
+          new MaintenanceTarget(Scope.valueOf(reader.readString()), reader.readString()),
+          reader.readString());
+    }
+    return new Renames(names);
+  }
+}

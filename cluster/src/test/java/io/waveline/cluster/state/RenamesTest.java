@@ -1,0 +1,153 @@
+package io.waveline.cluster.state;
+
+import static io.waveline.cluster.state.Fixtures.createCommit;
+import static io.waveline.cluster.state.Fixtures.getWindowMs;
+import static io.waveline.cluster.state.Fixtures.raise;
+import static io.waveline.cluster.state.Fixtures.recover;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.ContentHash;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.Maintenance;
+import io.waveline.window.MaintenanceTarget;
+import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.AlarmEvent;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The state passes through a snapshot after every command. */
+class RenamesTest {
+  private ClusterState state = new ClusterState();
+  private int topologyCount;
+  private int windowCount;
+
+  @BeforeEach
+  void commitFirstWindow() {
+    applyCommand(new Command.Initialize(new ContentHash(0, 0), AnalysisSettings.DEFAULT));
+    commitWindow(raise("a"));
+  }
+
+  @Test
+  void maintenanceFollowsTwoRenamesInOneWindow() {
+    startMaintenance(1, 6);
+    commitWindow();
+    renameLinks(2, "a", "b");
+    renameLinks(2, "b", "c");
+    commitWindow();
+    applyCommand(new Command.EndMaintenance("M1", getWindowMs(4)));
+
+    assertThat(listMaintainedLinks()).containsExactly("", "a", "c", "c", "", "", "");
+  }
+
+  @Test
+  void maintenanceFollowsASwapThatWasScheduledBeforeIt() {
+    renameLinks(3, "a", "b", "b", "a");
+    startMaintenance(1, 5);
+    List<String> expected = List.of("", "a", "a", "b", "b", "", "");
+
+    while (windowCount < 6) {
+      assertThat(listMaintainedLinks()).isEqualTo(expected);
+      commitWindow();
+    }
+  }
+
+  @Test
+  void scheduledMaintenanceFollowsARenameUnlessThatIsCancelled() {
+    startMaintenance(4, 6);
+    renameLinks(3, "a", "b");
+    assertThat(listMaintainedLinks()).containsExactly("", "", "", "", "b", "b", "");
+
+    applyCommand(new Command.SetTopology(new ContentHash(0, 0), Command.NEXT_WINDOW));
+    assertThat(listMaintainedLinks()).containsExactly("", "", "", "", "a", "a", "");
+  }
+
+  @Test
+  void maintenanceThatHasJustEndedExcludesItsFlowsUnderTheNewName() {
+    startMaintenance(1, 2);
+    renameLinks(3, "a", "b");
+
+    assertThat(listMaintainedLinks()).containsExactly("", "a", "", "b", "", "", "");
+  }
+
+  @Test
+  void refusesRenamesOfAnotherTopology() {
+    assertThat(state.apply(createChange(1, new ContentHash(0, 9), "a", "b"))).isFalse();
+  }
+
+  @Test
+  void muteFollowsARenameAndEndsWithAnAlarmForTheNewId() {
+    applyCommand(new Command.SupersedeAlarm("a", 1, "known", 1, 20_000, 1));
+    renameLinks(2, "a", "b");
+    commitWindow();
+    commitWindow(recover("a"));
+    commitWindow(raise("b"));
+    assertThat(state.getOpenAlarms()).isEmpty();
+    assertThat(state.getMutedAlarms()).map(muted -> muted.alarm().link()).containsExactly("b");
+
+    commitWindow();
+    assertThat(state.getOpenAlarms()).map(AlarmEvent::link).containsExactly("b");
+  }
+
+  @Test
+  void muteOfARenamedLinkEndsWithoutAnAlarmIfTheDetectorRaisesNone() {
+    applyCommand(new Command.SupersedeAlarm("a", 1, "replaced", 1, 10_000, 1));
+    renameLinks(1, "a", "b");
+    commitWindow(recover("a"));
+    commitWindow();
+    assertThat(state.getMutedAlarms()).isEmpty();
+    assertThat(state.getOpenAlarms()).isEmpty();
+
+    commitWindow(raise("b"));
+    assertThat(state.getOpenAlarms()).hasSize(1);
+  }
+
+  private List<String> listMaintainedLinks() {
+    return IntStream.range(0, 7)
+        .mapToObj(
+            index ->
+                state.getMaintenance().listPeriods(getWindowMs(index)).stream()
+                    .map(Maintenance::link)
+                    .collect(Collectors.joining()))
+        .toList();
+  }
+
+  private void startMaintenance(int firstIndex, int endIndex) {
+    applyCommand(
+        new Command.StartMaintenance(
+            new Maintenance(
+                "M1", "a", null, null, "optics", getWindowMs(firstIndex), getWindowMs(endIndex))));
+  }
+
+  private void renameLinks(int windowIndex, String... pairs) {
+    applyCommand(createChange(windowIndex, state.getTopologyHash(getWindowMs(windowIndex)), pairs));
+  }
+
+  private Command createChange(int windowIndex, ContentHash previousHash, String... pairs) {
+    Map<MaintenanceTarget, String> names = new LinkedHashMap<>();
+    for (int index = 0; index < pairs.length; index += 2) {
+      names.put(
+          new MaintenanceTarget(MaintenanceTarget.Scope.LINK, pairs[index]), pairs[index + 1]);
+    }
+    return new Command.SetTopologyWithRenames(
+        new Command.SetTopology(new ContentHash(0, ++topologyCount), getWindowMs(windowIndex)),
+        previousHash,
+        new Renames(names));
+  }
+
+  private void commitWindow(AlarmChange... changes) {
+    applyCommand(new Command.StartAttempt(state.getNextAttempt(), new byte[0]));
+    applyCommand(createCommit(state.getAttempt(), windowCount++, changes));
+  }
+
+  private void applyCommand(Command command) {
+    assertThat(state.apply(CommandCodec.decode(command.encode()))).as("%s", command).isTrue();
+    byte[] snapshot = state.encodeSnapshot();
+    state = new ClusterState();
+    state.restoreSnapshot(snapshot);
+  }
+}
