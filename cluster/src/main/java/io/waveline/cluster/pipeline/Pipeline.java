@@ -163,6 +163,11 @@ public final class Pipeline {
     return services.segments().hasVerifiedFiles();
   }
 
+  /** See {@link ShardOwner#hasBacklog}. */
+  public boolean hasBacklog() {
+    return owner.hasBacklog();
+  }
+
   public PipelineStatistics getStatistics() {
     return new PipelineStatistics(
         attempt == null ? 0 : attempt.getNumber(),

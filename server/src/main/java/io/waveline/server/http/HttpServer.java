@@ -80,6 +80,10 @@ public final class HttpServer implements Closeable {
               registerErrorHandlers(routes);
               registerProbes(routes, node);
               routes.before("/api/*", Requests::requireValidQuery);
+              routes.before(
+                  "/api/*", createPacer(node, Runtime.getRuntime().availableProcessors()));
+              // A flood of API requests must not fail a scrape.
+              routes.before("/metrics", createPacer(node, /* coreCount= */ 1));
               routes.before("/api/*", new ScanLimiter(Runtime.getRuntime().availableProcessors()));
               // A scan that waits must hold no permit that a status request needs.
               routes.before("/api/*", new RequestLimits(Runtime.getRuntime().maxMemory()));
@@ -112,6 +116,13 @@ public final class HttpServer implements Closeable {
               new ClusterEndpoints(node, settings.config().clusterId(), credentials != null)
                   .register(routes);
             }));
+  }
+
+  private static RequestPacer createPacer(NodeAccess node, int coreCount) {
+    return new RequestPacer(
+        coreCount,
+        () -> node.query(analyzer -> analyzer.getPipeline().hasBacklog()),
+        System::nanoTime);
   }
 
   static Javalin startJavalin(

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Takes the route feed over HTTP. A request is committed as one batch, or not at all. */
 final class RouteEndpoints {
 
+  static final String PATH = "/api/v1/routes";
+
   private static final long MAX_JSON_LINES_BYTES = 1 << 30;
   private static final int MIN_LINE_BYTES = 56;
 
@@ -56,7 +58,7 @@ final class RouteEndpoints {
 
   void register(RoutesConfig routes) {
     routes.post(
-        "/api/v1/routes",
+        PATH,
         context -> {
           UploadBudget uploads = node.query(analyzer -> analyzer.getRouting().getUploadBudget());
           try (UploadBudget.Reservation reservation = uploads.openReservation();
