@@ -114,3 +114,20 @@ The gain from restarted nodes that accept nothing is within the noise of this fi
 
 **Stalled members.** During congestion, a report now counts if it is repeated 12 s later with no commit in between. Counting any two reports of senders excluded healthy owners,
 so those must be continuous. The test allows 75 s for the exclusion.
+
+## known-32: the cause of the remaining slow runs
+
+In seeds 1 to 24, three runs had 4, 8 and 9 unpublished windows after 120 s. Their traces show no new attempt and no exclusion after the first seconds. Instead, one connection of a
+sender falls behind the others by chance, through retransmission timeouts of 6 to 10 s. Once the others have delivered their backlog, every window waits for that one. It does
+not get the link's rate, because the live traffic of the others still causes drops, and it cleared only one to four windows in 5 s. This is the throughput of one TCP connection under loss.
+
+| Change, seeds 1 to 24 | Unpublished windows in the runs with over two |
+| --- | --- |
+| None | 4, 8, 9 |
+| No tunnel for 4 s after a silent connection is replaced although its probe was answered | 4, 5, 7 |
+| Also, that connection is replaced after 6 s instead of 10 s | 5, 6, 8, 13 |
+
+Neither was kept. A batch takes about 5 s on such a link, so silence does not tell a stalled connection from a slow one. A fix needs several connections to one owner.
+Live senders bound the delay by skipping.
+
+**Test.** `SaturatedSiteLinksTest.publishesABacklogOverLinksThatDropTwoFifthsOfThePackets` is expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +55,35 @@ class PublicationDelayTest {
                   - Math.max(getWindowStartMs(0), state.getNextWindowStartMs()))
           .as("delay of publication")
           .isLessThanOrEqualTo(80_000);
+    }
+  }
+
+  /** Loss in one direction needs four consecutive windows. */
+  @Test
+  @ExpectedFailure(bug = "known-31", message = "time to four consecutive windows")
+  void publishesFourConsecutiveWindowsWithin120SecondsOfAnyOnset() {
+    long startMs = cluster.simulation.getNowMs();
+    sender.sender.setLiveWatermarkSource(
+        () -> getWindowStartMs(1) + cluster.simulation.getNowMs() - startMs);
+    cluster.failingSteps.setWorkerCostMs(3 * Windows.LENGTH_MS);
+    ClusterState state = cluster.getAnalyzer(0).getState();
+    int nextWindow = 0;
+    int consecutiveCount = 0;
+    int firstUncoveredWindow = 0;
+
+    for (int window = 0; window < WINDOW_COUNT; window++) {
+      sender.sendWindows(window, window + 1);
+      cluster.simulation.runFor(Windows.LENGTH_MS);
+      for (; getWindowStartMs(nextWindow) < state.getNextWindowStartMs(); nextWindow++) {
+        boolean isSkipped = state.getSkippedWindows().isSkipped(getWindowStartMs(nextWindow));
+        consecutiveCount = isSkipped ? 0 : consecutiveCount + 1;
+        if (consecutiveCount >= 4) {
+          firstUncoveredWindow = nextWindow - 2;
+        }
+      }
+      assertThat(getWindowStartMs(window + 2) - getWindowStartMs(firstUncoveredWindow))
+          .as("time to four consecutive windows")
+          .isLessThanOrEqualTo(120_000);
     }
   }
 

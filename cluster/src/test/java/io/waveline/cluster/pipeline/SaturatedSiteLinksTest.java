@@ -6,6 +6,7 @@ import static io.waveline.protocol.Frame.Outcome.ACKED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.FlowMessage;
 import io.waveline.protocol.Frame.Outcome;
 import io.waveline.runtime.simulation.SimulatedNetwork;
@@ -49,6 +50,18 @@ class SaturatedSiteLinksTest {
 
     assertBacklogIsPublished(result);
     assertThat(result.minOwnerCount()).isEqualTo(NODE_COUNT);
+  }
+
+  /** At 30% one seed in eight fails, and which ones do changes with the size of any message. */
+  @Test
+  @ExpectedFailure(bug = "known-32", message = "unpublished windows after the outage")
+  void publishesABacklogOverLinksThatDropTwoFifthsOfThePackets() {
+    for (int seed = 1; seed <= 8; seed++) {
+      assertThat(
+              runOutage(seed, 0.4, HIGH_COPY_COUNT, /* isLive= */ false).unpublishedWindowCount())
+          .as("unpublished windows after the outage, seed %d", seed)
+          .isLessThanOrEqualTo(2);
+    }
   }
 
   @Test
