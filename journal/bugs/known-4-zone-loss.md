@@ -30,3 +30,4 @@ zone can write segments.
 **Tests.** In `SiteCopiesTest`: `verifiesAWindowAfterAllDisksOfOneSiteAreLost`, `survivesTheLossOfASiteIfAnotherLackedMembersForItsFragments`,
 `acknowledgesNothingWhileOnlyOneSiteCanStoreTheMessages` and `spreadsTheMessagesThatWereKeptInOneSite`. `StorageConfigTest` checks the default, and the
 simulation `MESSAGES_SURVIVE_SITE_LOSS`.
+On nine real processes with the default configuration, all 12 windows verified after the disks of each of the three zones had been emptied in turn.

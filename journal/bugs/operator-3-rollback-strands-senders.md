@@ -24,6 +24,8 @@ A relay that has restored templates of version 4 or less saves them as version 4
 offset, and the records that the new relay had spooled were counted. With sFlow and without the checks of alarms, a712c322 counted them too. a09a53a7
 published those windows as incomplete and without records, and complete ones from the downgrade of the relay on.
 
+One upgraded analyzer of three went back to a712c322 with its data directory, and verified all 12 windows.
+
 **Cost.** Going back loses the history since the backup, as the copies did.
 
 **Tests.** In `ReleasedTemplatesTest`: `savesTheTemplatesOfAnEarlierReleaseInAVersionThatItReads`, `savesNewTemplatesInVersion5` and
