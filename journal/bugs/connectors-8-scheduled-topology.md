@@ -19,3 +19,7 @@ that is removed becomes unknown at the connector's watermark, about 3 s early. I
 measured.
 
 **Test.** `ScheduledTopologyTest`, `CounterPollerTest.omitsASampleFromBeforeTheTopology`.
+
+**On real processes.** Two uplinks of a leaf were swapped in a scheduled change, with a real Prometheus and a periodic import of saved LLDP
+output. Both connectors were killed 25 s and 4 s before the change, and 9 s and 30 s after it. Errors from the time of the change raised one
+alarm, on the new cable, and the cluster kept the scheduled topology (one run).

@@ -11,3 +11,5 @@
 **Test.** `PartitionMergerTest.givesADatagramNoLeaseTokenThatALaterRecordContradicts`.
 
 **Cost.** The coincidence of known-1 now applies to Kafka too: a copy could count twice if its inlet dated it late by the time between two boots, and by over 10 minutes, and no later record of its partition contradicted that. An inlet whose clock is behind lowers the tokens of a backlog, which can only refuse datagrams.
+
+**Measured** with a real broker: 15,000 of 15,000 records count, and 12,000 of 12,000 at a lower rate. A second inlet whose clock was ahead by the time between the boots added 10,500 copies that continued the new numbering, and none counted again (one run each).

@@ -11,3 +11,5 @@
 **Test.** `RelayTest.advancesItsLeaseTokenWhileTheClusterCommitsNothing` and `LeaseTokenClockTest`.
 
 **Cost.** None in formats. A relay that restarts during the outage continues from its saved token, which is up to a minute older than its stop.
+
+**Measured** with two relays and a killed analyzer: 6,379 of 12,000 records counted before the fix, and all after it (one run each).

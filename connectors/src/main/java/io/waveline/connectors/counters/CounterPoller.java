@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -63,8 +64,12 @@ final class CounterPoller {
       warnings.accept("no series matches; check preset, metric_prefix and labels");
     }
     polledMsByTarget.keySet().retainAll(latestMsByTarget.keySet());
+    Set<String> failingTargets =
+        matcher.hasOtherTargets(latestMsByTarget.keySet())
+            ? source.listFailingTargets(nowMs)
+            : Set.of();
     Map<String, Integer> devices =
-        matcher.matchTargets(context.resolver(), latestMsByTarget, nowMs);
+        matcher.matchTargets(context.resolver(), latestMsByTarget, failingTargets, nowMs);
     List<String> dueTargets =
         latestMsByTarget.entrySet().stream()
             .filter(entry -> entry.getValue() > getPolledMs(entry.getKey(), nowMs))

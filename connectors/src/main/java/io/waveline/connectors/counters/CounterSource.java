@@ -3,6 +3,7 @@ package io.waveline.connectors.counters;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A monitoring system that has the port counters of devices, which it calls targets. */
 interface CounterSource extends AutoCloseable {
@@ -17,6 +18,9 @@ interface CounterSource extends AutoCloseable {
 
   /** Returns the time of each target's latest sample up to {@code timeMs}. */
   Map<String, Long> listTargets(long timeMs) throws IOException;
+
+  /** Returns the targets that the source still tries to read at {@code timeMs}, without success. */
+  Set<String> listFailingTargets(long timeMs) throws IOException;
 
   /** Returns the latest sample up to {@code timeMs} of each port of {@code targets}. */
   List<PortSample> readSamples(List<String> targets, long timeMs) throws IOException;

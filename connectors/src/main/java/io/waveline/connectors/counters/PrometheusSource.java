@@ -77,6 +77,13 @@ final class PrometheusSource implements CounterSource {
             Collectors.toMap(this::getTarget, series -> Math.round(1000 * series.parseValue())));
   }
 
+  @Override
+  public Set<String> listFailingTargets(long timeMs) throws IOException {
+    return runQuery("{__name__=\"up\"%s} == 0".formatted(labelMatchers), timeMs).stream()
+        .map(this::getTarget)
+        .collect(Collectors.toSet());
+  }
+
   /** One query sees each scrape entirely or not at all. */
   @Override
   public List<PortSample> readSamples(List<String> targets, long timeMs) throws IOException {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -13,7 +14,8 @@ import java.util.stream.Collectors;
 /**
  * Assigns the targets of one source to devices. A name that matches only without its domain may be
  * that of another site's device, so it counts only if no other host name matches the same device. A
- * target that was no longer scraped when another first appeared is taken as renamed.
+ * target that was no longer scraped when another first appeared is taken as renamed, unless its
+ * scrapes merely fail.
  */
 final class TargetMatcher {
   /** While a target is down, another site's target must not become the only match. */
@@ -31,9 +33,17 @@ final class TargetMatcher {
     this.warnings = warnings;
   }
 
+  /** Returns whether a remembered target is missing from {@code listedTargets}. */
+  boolean hasOtherTargets(Set<String> listedTargets) {
+    return !listedTargets.containsAll(rangesByTarget.keySet());
+  }
+
   /** Returns the device of each listed target that has one, and warns about the others. */
   Map<String, Integer> matchTargets(
-      PortResolver resolver, Map<String, Long> latestMsByTarget, long nowMs) {
+      PortResolver resolver,
+      Map<String, Long> latestMsByTarget,
+      Set<String> failingTargets,
+      long nowMs) {
     rangesByTarget.values().removeIf(range -> range.lastMs() < nowMs - RETENTION_MS);
     latestMsByTarget.forEach(
         (target, latestMs) ->
@@ -64,6 +74,7 @@ final class TargetMatcher {
               .filter(
                   other ->
                       latestMsByTarget.containsKey(other.target())
+                          || failingTargets.contains(other.target())
                           || other.range().lastMs() >= firstMs)
               .map(other -> other.match().host())
               .filter(host -> !host.equals(match.host()))

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -94,6 +95,14 @@ class CounterPollerTest {
         .hasSize(2)
         .allMatch(warning -> warning.contains("leaf.east.test") && warning.contains("leaf.west"));
     assertThat(snmp.addSample("leaf.west.test:161", "51", "", 5).pollSamples()).isEmpty();
+  }
+
+  @Test
+  void omitsAnotherDomainThatAppearsWhileTheScrapesOfTheFirstFail() throws IOException {
+    assertThat(snmp.addSample("leaf.east.test", "51", "", 1).pollSamples()).hasSize(1);
+    snmp.failingTargets = Set.of("leaf.east.test");
+
+    assertThat(snmp.addSample("leaf.west.test", "51", "", 2).pollSamples()).isEmpty();
   }
 
   @Test
@@ -207,6 +216,7 @@ class CounterPollerTest {
     private final Preset preset;
     private final CounterPoller poller;
     private final List<PortSample> samples = new ArrayList<>();
+    private Set<String> failingTargets = Set.of();
 
     Exporter(Preset preset) {
       this.preset = preset;
@@ -257,6 +267,11 @@ class CounterPollerTest {
     public Map<String, Long> listTargets(long timeMs) {
       return samples.stream()
           .collect(Collectors.toMap(PortSample::target, PortSample::timeMs, Math::max));
+    }
+
+    @Override
+    public Set<String> listFailingTargets(long timeMs) {
+      return failingTargets;
     }
 
     @Override
