@@ -148,7 +148,11 @@ public final class TopologyEndpoints {
     }
     ContentHash previousHash =
         node.query(analyzer -> analyzer.getState().getReplacedTopologyHash(fromMs));
-    Renames renames = Renames.compareTopologies(loadTopology(previousHash), topology.topology());
+    // An upload of the same topology restores its lost blob, so it must not need that blob.
+    Renames renames =
+        previousHash.equals(topology.blobHash())
+            ? Renames.NONE
+            : Renames.compareTopologies(loadTopology(previousHash), topology.topology());
     return renames.isEmpty()
         ? change
         : new Command.SetTopologyWithRenames(change, previousHash, renames);
