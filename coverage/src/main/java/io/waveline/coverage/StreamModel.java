@@ -6,6 +6,7 @@ import static io.waveline.coverage.StreamTally.MAX_RANDOM_GAP_MESSAGES;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.coverage.StreamTally.SequenceUnit;
+import java.util.Arrays;
 import java.util.List;
 
 /** What the checkpoint remembers of one stream, and the loss that its sequence gaps prove. */
@@ -391,14 +392,26 @@ final class StreamModel {
     return receivedUnits;
   }
 
-  /** The sum is signed, because under a rule that chance has selected some gaps are negative. */
+  /**
+   * Returns whether the mean gap is small, or that after any one message, as random loss leaves.
+   * The sum is signed, because under a rule that chance has selected some gaps are negative.
+   */
   private boolean hasSmallGaps(StreamTally tally, SequenceRule rule) {
+    if (matchCounts[SequenceRule.MESSAGES.code] > 0 && rule == SequenceRule.MESSAGES) {
+      // A window of heavy loss may have only large gaps, but an earlier one had a step of 1.
+      return true;
+    }
     List<SequenceRun> runs = tally.listRuns(rule);
     double sum = runs.size() == 1 ? measureGap(tally, rule) : 0;
     for (int index = 1; index < runs.size(); index++) {
       // The jump between the numbers before and after a reset is no gap.
       if (runs.get(index).firstSecond() >= runs.get(index - 1).lastSecond()) {
-        sum += runs.get(index).startSequence() - runs.get(index - 1).endSequence();
+        int gap = runs.get(index).startSequence() - runs.get(index - 1).endSequence();
+        int lastUnits = rule == SequenceRule.MESSAGES ? 1 : tally.runs.get(index - 1).lastSize();
+        if (gap >= 0 && gap < MAX_BALANCED_GAP_MESSAGES * lastUnits) {
+          return true;
+        }
+        sum += gap;
       }
     }
     return Math.abs(sum)
@@ -426,11 +439,16 @@ final class StreamModel {
           lastSequence, lastSize, run.firstSequence(), run.firstSize(), windowCounts);
       pairCount++;
     }
-    int maxCount = 0;
-    for (int code = 0; code < matchCounts.length; code++) {
-      matchCounts[code] += windowCounts[code];
-      maxCount = Math.max(maxCount, matchCounts[code]);
+    Arrays.setAll(matchCounts, code -> matchCounts[code] + windowCounts[code]);
+    // Under heavy loss, a rule that counts records matches by chance, but overlaps refute it.
+    for (SequenceRule other :
+        List.of(SequenceRule.EARLIER_RECORDS, SequenceRule.INCLUDED_RECORDS)) {
+      if (other != tally.unit.standardRule) {
+        matchCounts[other.code] =
+            Math.max(0, matchCounts[other.code] - MATCH_WEIGHT * tally.countOverlaps(other));
+      }
     }
+    int maxCount = Arrays.stream(matchCounts).max().orElseThrow();
     SequenceRule rule = tally.unit.standardRule.selectBest(matchCounts, 1);
     // Where no two messages are consecutive, another rule leads by chance. Its runs then overlap.
     if (rule != SequenceRule.CONSTANT

@@ -347,7 +347,8 @@ public final class StreamTally {
 
   /**
    * Returns how many runs overlap their predecessor under {@code rule} by over a quarter of the
-   * message between their numbers. An exporter that miscounts its records overlaps by less.
+   * message between their numbers. An exporter that miscounts its records overlaps by less, and a
+   * template that repeats a number may be on either side of it.
    */
   int countOverlaps(SequenceRule rule) {
     int count = 0;
@@ -356,7 +357,7 @@ public final class StreamTally {
       MessageRun run = runs.get(index);
       int overlap = previous.applyRule(rule).endSequence() - run.applyRule(rule).startSequence();
       int step = run.firstSequence() - previous.lastSequence();
-      count += overlap > 0 && 4L * overlap > (long) step + overlap ? 1 : 0;
+      count += step != 0 && overlap > 0 && 4L * overlap > (long) step + overlap ? 1 : 0;
     }
     return count;
   }

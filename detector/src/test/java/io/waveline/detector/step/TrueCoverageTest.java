@@ -16,6 +16,7 @@ import io.waveline.window.WindowContext;
 import io.waveline.window.verdict.WindowLine;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -226,7 +227,7 @@ class TrueCoverageTest {
 
   /** Scenarios that further seeds have found. */
   @ParameterizedTest
-  @ValueSource(longs = {1_093, 1_238, 1_646, 10_006, 10_273, 30_732})
+  @ValueSource(longs = {1_093, 1_238, 1_646, 10_006, 10_273, 30_732, 30_837})
   void statusIsRightInAScenarioThatOnceFailed(long seed) throws MalformedDatagramException {
     statusIsRightInARandomScenario(seed);
   }
@@ -301,6 +302,26 @@ class TrueCoverageTest {
   void statusIsRightWhenTheLostNetflow9DatagramsAreLargerByChance()
       throws MalformedDatagramException {
     statusIsRightInARandomScenario(2_217);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20_083, 20_101, 20_438})
+  void statusIsRightWithHeavyLossFromTheStart(long seed) throws MalformedDatagramException {
+    Random random = new Random(new Random(seed).nextLong());
+    Format format = Scenario.pickElement(Arrays.copyOf(Format.values(), 5), random);
+    double lossRate = new double[] {0.8, 0.9, 0.95, 0.97}[random.nextInt(4)];
+    int impairedCount = 2 + random.nextInt(2);
+    assertStatusIsRight(
+        new Scenario(
+            format, Loss.RANDOM, lossRate, impairedCount, 0, 4, Delivery.ONE_COPY, Event.NONE),
+        random);
+  }
+
+  /** The few NetFlow v9 datagrams that arrive fit numbers that count records. */
+  @Test
+  @ExpectedFailure(bug = "heavy-loss", message = "7: 0.95")
+  void statusIsRightIfNoTwoDatagramsHaveEverBeenConsecutive() throws MalformedDatagramException {
+    statusIsRightWithHeavyLossFromTheStart(20_699);
   }
 
   /** The ports that recur first after a gap have no larger share of it than the others. */
