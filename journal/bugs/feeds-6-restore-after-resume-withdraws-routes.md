@@ -32,5 +32,12 @@ the input begins before the backup's watermark, a change of a switch that the ba
 `RouteTakeoverPropertyTest.knownRoutesAreTrueAfterResumedStandbysAndRestores`. The case of `RouteWriterTest` without a predecessor began on
 a cluster with a watermark and an epoch, which is a restored one. It now begins on an empty cluster.
 
+An independent model testing the clients found two more cases, input-4 and input-5. A resumed sender that ran through a restore made a switch
+known without a route that was added after the backup. A sender that was restarted with its plain tables left a withdrawn route unknown. Both
+reproductions pass on real processes.
+
+**Remains.** After the restore of an earlier release's backup, the new mark is not logged until every member has been seen with version 13. A
+takeover before that withdraws nothing, but its changes count as known.
+
 **Cost.** After a restore, plain tables that lack a switch or span several batches need `--full-tables`. There are three new marks between a
 feed and the analyzers, which are therefore upgraded first. The log has one new mark and one new entry, from analysis version 13 on.

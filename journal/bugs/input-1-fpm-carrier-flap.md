@@ -18,7 +18,7 @@ interface's MTU, alias or addresses repeated no next hop that a route used.
 `FpmSourceTest.knowsNoGroupThatLostAMemberBeforeTheConnection` is an expected failure.
 
 **Test.** `FpmSourceTest.groupIsUnknownAfterACarrierFlapUntilZebraInstallsItAgain` and
-`routeIsTheKernelsOrUnknownThroughCarrierFlapsAndReconnections`.
+`routeIsTheKernelsOrUnknownThroughCarrierFlapsAndReconnections`. With real FRR, the reproduction passes with BGP and with static routes.
 
 **Cost.** Such routes stay unknown until zebra replaces their group. The manual now gives the configuration without groups.
 
