@@ -23,3 +23,5 @@ measured.
 **On real processes.** Two uplinks of a leaf were swapped in a scheduled change, with a real Prometheus and a periodic import of saved LLDP
 output. Both connectors were killed 25 s and 4 s before the change, and 9 s and 30 s after it. Errors from the time of the change raised one
 alarm, on the new cable, and the cluster kept the scheduled topology (one run).
+With real lldpd and FRR, a periodic import that was killed four times kept a scheduled removal of a host, and loaded the host's new cable
+10 s after it (one run). While the cluster publishes no window, the change stays scheduled, and imports are refused.
