@@ -248,6 +248,9 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
         (isHostLink && fault.blocksFlows())
             ? new HostActivity(fault.flows().model().getFlows()).computeEvidence()
             : 0,
+        observation.getTopology().isRedundantLink(link)
+            ? fault.findLatestStartMs()
+            : Long.MAX_VALUE,
         Collections.unmodifiableMap(margins));
   }
 }

@@ -94,6 +94,8 @@ public record FaultEvidence(
    * What the durations of the sampled flows show. Evidence is a log-likelihood ratio in nats.
    *
    * @param hostActivityEvidence for a host that starts flows during the outages of its link
+   * @param ownStallsUntilMs the latest time from which on the flows that began, with all unanswered
+   *     ones, show the fault; {@link Long#MAX_VALUE} if the link has no redundant cable
    * @param margins by the name of each other cause: the evidence for the fault against it
    */
   public record Flows(
@@ -107,6 +109,7 @@ public record FaultEvidence(
       HostFactor hostFactor,
       Controls controls,
       double hostActivityEvidence,
+      long ownStallsUntilMs,
       Map<String, Double> margins) {}
 
   /**

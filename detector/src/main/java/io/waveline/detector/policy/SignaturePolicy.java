@@ -117,6 +117,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
                 policy.checkUnknownLoad(),
                 policy.findDoubt(signature),
                 policy.checkInterfaceShaper(),
+                policy.checkResumedFlows(),
                 policy.checkTrafficClass(),
                 policy.checkSampledSpans(),
                 policy.checkSymptom()));
@@ -309,6 +310,19 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
             () ->
                 Doubt.UNSTABLE_FIT.keepUnless(
                     !flows.isPacketSampled() || state.winCount() >= REPEATED_WIN_COUNT));
+  }
+
+  /**
+   * When a cable leaves its bundle, the flows that had stalled on it resume on another one, and are
+   * reported there. All of those began before the first win.
+   */
+  private Optional<Doubt> checkResumedFlows() {
+    boolean hasStalls =
+        evidence.symptom() == Symptom.BLACKHOLE || evidence.symptom() == Symptom.FLAPPING;
+    return Doubt.OTHER_CABLE.keepUnless(
+        !hasStalls
+            || evidence.source() != Source.FLOW_DURATIONS
+            || flows.ownStallsUntilMs() >= state.firstWinMs());
   }
 
   /** The spans between sampled packets are too coarse to tell a host's waits from its link's. */

@@ -568,6 +568,7 @@ class SignaturePolicyTest {
             new FaultEvidence.HostFactor(knownFactor, factorEvidence),
             new FaultEvidence.Controls(loadRise, hasShiftedTraffic),
             hostActivityEvidence,
+            /* ownStallsUntilMs= */ Long.MAX_VALUE,
             margins));
   }
 }

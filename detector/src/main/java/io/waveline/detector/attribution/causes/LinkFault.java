@@ -145,6 +145,26 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
     return OptionalLong.empty();
   }
 
+  /**
+   * Returns the latest time from which on the flows that began show the fault, together with the
+   * unanswered flows of any time. It is 0 if they never do.
+   */
+  public long findLatestStartMs() {
+    double sum = flows.filterFlows(flow -> flow.hasTrait(LinkFlow.UNANSWERED)).sumLogRatios(fit);
+    if (sum >= ONSET_EVIDENCE) {
+      return Long.MAX_VALUE;
+    }
+    for (int position = flows.indexes().length - 1; position >= 0; position--) {
+      int index = flows.indexes()[position];
+      LinkFlow flow = flows.model().getFlows().get(index);
+      sum = Math.max(0, sum + (flow.hasTrait(LinkFlow.UNANSWERED) ? 0 : fit.logRatios()[index]));
+      if (sum >= ONSET_EVIDENCE) {
+        return flow.startMs();
+      }
+    }
+    return 0;
+  }
+
   /** Returns the service port with most evidence for the fault. There must be a flow. */
   int findSlowestPort() {
     return flows.findMaxPort(index -> fit.logRatios()[index]);
