@@ -17,4 +17,6 @@ are cut off at different times of the last two seconds, and two windows are comp
 
 **Test.** `TrueCoverageTest.statusIsRightWhenHalfOfTheAgentsAreCutOffInTheLastSecond`, and seed 10,529 with bursty ports. All of the 300 seeds now pass.
 
-**Cost.** Traffic that fluctuates by over a quarter from second to second makes more windows incomplete.
+**Cost.** Traffic that fluctuates by over a quarter from second to second makes more windows incomplete. Of 2,000 fresh random scenarios, one had a wrong status: in
+seed 40,606, a real cut and a chance dip together gave 0.946 at a true 0.973. On two captures of real TCP and seven simulated datasets, 34 of 744 windows were incomplete, both before
+and after this fix and those of relay-7, netflow-burst-restart and known-20.
