@@ -11,3 +11,7 @@
 **Test.** `CounterConnectorTest.staysWithOneCollectorUntilItsScrapesEnd`. The test of recheck-4 had asserted the latest scrape, and now asserts the first collector's.
 
 **Cost.** If the first collector stops without Prometheus marking its series stale, the port has no counters for a minute.
+
+## retest-3: a slow second job delayed the alarm
+
+An independent model testing this fix found that a job with a period of 60 s won over one of 10 s for the same collector, which delayed an alarm from 40 s to 193 s. The job is now no part of the choice: among the scrapes of the first collector, the latest counts. The test has a row for it.

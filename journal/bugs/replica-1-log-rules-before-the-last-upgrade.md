@@ -15,3 +15,7 @@
 **Tests.** `RollingUpgradeTest.logKeepsItsRulesUntilEveryMemberIsUpgraded` and `DrainLogTest.usesNewerRulesOnlyOnceEveryMemberHasThem`.
 
 **Cost.** The fixes of the log's rules take effect later: with the last member's upgrade, or its removal. The same holds after the restore of an earlier release's backup.
+
+## retest-1: a downgraded analyzer named no version
+
+An independent model testing this fix found that a downgraded analyzer ended with "unknown command type 23" and status 1, before it could report the active version. The activation is now encoded as a barrier with further bytes, which a712c322 reads without an effect. `DrainLogTest.anEarlierReleaseReadsTheActivationOfTheLogAsABarrier` checks that, and the finder's case exits with 2 and both versions.

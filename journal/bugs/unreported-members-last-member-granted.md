@@ -15,3 +15,9 @@ The new test then showed the same mistake in the bundles that take the traffic: 
 **Cost.** The members of a host's bundle need records that name them, or port counters. On 25 healthy fabrics (seeds 1000 to 1024), 3 of 217 safe requests are refused for an unreported sibling, under either kind of sampling. In all, 5 and 4 of the 217 are refused.
 
 **What remains.** Two or more dead members of another unreported bundle, or a dead member further along the way, still count as capacity. The records are equal with and without them. Assuming that every such bundle has a single member would refuse any drain near a bundle of eight that is over an eighth full.
+
+## Two earlier reproductions expected such a grant
+
+`routes/bundle_member_ignores_grants.py` (routes-2) and `routes/rename_releases_drain.py` (routes-22) begin with a grant for a member that no record or counter shows. Their inputs equal those with a dead member, where that grant fills a link or disconnects the host. It is now refused, so both stop with status 2 before their trigger.
+
+Their replacements differ in that the records name the members: `select_ports` returns `100 * ifindex + source_port % 2`. For routes-22 that holds only until the first grant, and the script also requires that the rename leaves that drain `granted`. Both replacements pass, as do their controls.

@@ -160,10 +160,10 @@ final class DrainObserver {
             .filter(event -> !annotator.isNamed(event.link))
             .filter(
                 event ->
-                    (isReturned && annotator.isCongested(event.link))
+                    (annotator.isCongested(event.link)
+                            && (isReturned || topology.isHostLink(event.link)))
                         || (topology.isHostLink(event.link)
                             && event.link != link
-                            && !judgedLinks.get(event.link)
                             && isOwnCause(event.link)
                             && getOnsetMs.applyAsLong(event.link) > grantedMs));
     return DrainTrafficCounter.countSlowFlows(events, judgedLinks)
@@ -175,12 +175,11 @@ final class DrainObserver {
    * Returns whether the verdict reports {@code link}, and no other link explains its slow flows.
    */
   private boolean isOwnCause(int link) {
-    return annotator.isCongested(link)
-        || detection.details().links().stream()
-            .anyMatch(
-                explanation ->
-                    explanation.link().equals(topology.getLinkId(link))
-                        && explanation.status() != LinkExplanation.Status.EXPLAINED);
+    return detection.details().links().stream()
+        .anyMatch(
+            explanation ->
+                explanation.link().equals(topology.getLinkId(link))
+                    && explanation.status() != LinkExplanation.Status.EXPLAINED);
   }
 
   /** Assesses again, with the reservations, each link that the verdict calls safe to drain. */

@@ -5,6 +5,7 @@ import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.LinkRows;
 import io.waveline.detector.rounds.OutlierFlow;
+import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
 import io.waveline.window.drain.DrainTraffic;
@@ -43,6 +44,7 @@ final class DrainTrafficCounter {
   private final Observation observation;
   private final Topology topology;
   private final IntPredicate isNamed;
+  private final boolean isPacketSampled;
   private final Map<Integer, List<ForeignOutlier>> foreignOutliersByLink = new HashMap<>();
 
   /** {@code links} are those that will be counted, or {@link Topology#NONE}. */
@@ -54,6 +56,10 @@ final class DrainTrafficCounter {
     this.isNamed = isNamed;
     this.observation = observation;
     topology = observation.getTopology();
+    FabricLayout layout = FabricLayout.of(topology);
+    isPacketSampled =
+        IntStream.range(0, topology.getSwitchCount())
+            .anyMatch(device -> layout.testPacketSampling(device) == 1);
     BitSet countedLinks = new BitSet();
     Arrays.stream(links)
         .filter(link -> link != Topology.NONE)
@@ -160,7 +166,11 @@ final class DrainTrafficCounter {
             .sum();
     return ambiguousCount > MAX_AMBIGUOUS_SHARE * replacementCounts.recordCount()
         ? DrainTraffic.UNCOUNTED_WINDOW
-        : new DrainTraffic(countFlows(link, isCounted), replacementCounts, 1);
+        : new DrainTraffic(
+            countFlows(link, isCounted),
+            replacementCounts,
+            1,
+            new DrainTraffic.Validity(0, isPacketSampled, topology.isHostLink(link)));
   }
 
   private void addForeignOutlier(

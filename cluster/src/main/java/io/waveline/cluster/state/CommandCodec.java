@@ -38,7 +38,6 @@ final class CommandCodec {
   private static final int ACTIVATE_ANALYSIS = 20;
   private static final int RESTORE = 21;
   private static final int CHANGE_AT_REVISION = 22;
-  private static final int ACTIVATE_LOG = 23;
   private static final int COMMIT_GAP = 30;
   private static final int SKIP_WINDOWS = 60;
   private static final int FRAGMENT = 31;
@@ -159,8 +158,9 @@ final class CommandCodec {
       }
       case Command.ActivateAnalysis activate ->
           writer.writeByte(ACTIVATE_ANALYSIS).writeVarLong(activate.version());
+      // An earlier release reads a barrier, so that it can go on to report the active version.
       case Command.ActivateLog activate ->
-          writer.writeByte(ACTIVATE_LOG).writeVarLong(activate.version());
+          writer.writeByte(ACTIVATE_ANALYSIS).writeVarLong(0).writeVarLong(activate.version());
       case Command.Restore restore ->
           writer
               .writeByte(RESTORE)
@@ -276,8 +276,12 @@ final class CommandCodec {
               reader.readVarInt(),
               reader.readBoolean(),
               reader.readBytes());
-      case ACTIVATE_ANALYSIS -> new Command.ActivateAnalysis(reader.readVarInt());
-      case ACTIVATE_LOG -> new Command.ActivateLog(reader.readVarInt());
+      case ACTIVATE_ANALYSIS -> {
+        int version = reader.readVarInt();
+        yield reader.getRemaining() == 0
+            ? new Command.ActivateAnalysis(version)
+            : new Command.ActivateLog(reader.readVarInt());
+      }
       case RESTORE ->
           new Command.Restore(
               reader.readBytes(),

@@ -260,7 +260,7 @@ public final class DrainLog implements SnapshotPart {
   /** Returns {@code observation} as the oldest member reads it. */
   private DrainObservation omitNewerFields(DrainObservation observation) {
     DrainObservation result =
-        hasLogVersion(MIN_VERSION_WITH_LOCATIONS) ? observation : observation.withLocation(null);
+        hasLogVersion(MIN_VERSION_WITH_LOCATIONS) ? observation : observation.omitVersion13Fields();
     return hasLogVersion(MIN_VERSION_WITH_OBJECTIONS) ? result : result.withLaterFault(null);
   }
 

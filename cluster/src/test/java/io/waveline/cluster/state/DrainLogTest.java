@@ -248,6 +248,11 @@ class DrainLogTest {
   }
 
   @Test
+  void anEarlierReleaseReadsTheActivationOfTheLogAsABarrier() {
+    assertThat(new Command.ActivateLog(13).encode()).startsWith(Command.createBarrier().encode());
+  }
+
+  @Test
   void timesTheGrantOfAReplayByItsWindows() {
     activateCurrentVersion();
     clockMs += 1000 * HOUR_MS;

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,6 +32,11 @@ final class PrometheusSource implements CounterSource {
 
   /** Distinguishes the series of scrape times, because the operator "or" ignores metric names. */
   private static final String TIME_LABEL = "waveline_time";
+
+  private static final Comparator<PortSample> TIME_ORDER =
+      Comparator.comparingLong(PortSample::timeMs);
+  private static final Comparator<Iterable<String>> COLLECTOR_ORDER =
+      Comparators.lexicographical(Comparator.<String>naturalOrder());
 
   /** {@code value} is the evaluation time and the value. */
   record Series(Map<String, String> metric, List<String> value) {
@@ -98,8 +104,7 @@ final class PrometheusSource implements CounterSource {
                     matchers,
                     TIME_LABEL),
             timeMs);
-    Map<List<String>, Map<String, Double>> valuesByScrape =
-        new TreeMap<>(Comparators.lexicographical(Comparator.<String>naturalOrder()));
+    Map<List<String>, Map<String, Double>> valuesByScrape = new HashMap<>();
     for (Series series : result) {
       Map<String, String> labels = series.metric();
       valuesByScrape
@@ -108,7 +113,7 @@ final class PrometheusSource implements CounterSource {
               labels.containsKey(TIME_LABEL) ? TIME_LABEL : labels.getOrDefault("__name__", ""),
               series.parseValue());
     }
-    Map<List<String>, List<PortSample>> samplesByPort = new HashMap<>();
+    Map<List<String>, Map<List<String>, PortSample>> samplesByPort = new HashMap<>();
     valuesByScrape.forEach(
         (key, valuesByName) -> {
           Map<PortMetric, Double> values = new EnumMap<>(PortMetric.class);
@@ -124,23 +129,26 @@ final class PrometheusSource implements CounterSource {
           Double timeS = valuesByName.get(TIME_LABEL);
           if (timeS != null) {
             samplesByPort
-                .computeIfAbsent(key.subList(0, 3), _ -> new ArrayList<>())
-                .add(
+                .computeIfAbsent(key.subList(0, 3), _ -> new TreeMap<>(COLLECTOR_ORDER))
+                .merge(
+                    key.subList(4, key.size()),
                     new PortSample(
-                        key.get(0), key.get(1), key.get(2), Math.round(1000 * timeS), values));
+                        key.get(0), key.get(1), key.get(2), Math.round(1000 * timeS), values),
+                    BinaryOperator.maxBy(TIME_ORDER));
           }
         });
     listAmbiguousPorts(result, timeMs).forEach(samplesByPort::remove);
-    return samplesByPort.values().stream().map(this::selectSample).toList();
+    return samplesByPort.values().stream().map(Map::values).map(this::selectSample).toList();
   }
 
   /**
-   * Selects among a port's scrapes, which are sorted by their keys. A collector serves its cached
-   * sample, so a later scrape of another one can have older counters. The first collector therefore
-   * counts for as long as it is scraped, and redundant connectors agree on it.
+   * Selects among a port's latest scrapes of each collector, which are sorted by its labels. A
+   * collector serves its cached sample, so a later scrape of another one can have older counters.
+   * The first collector therefore counts for as long as it is scraped, and redundant connectors
+   * agree on it.
    */
-  private PortSample selectSample(List<PortSample> samples) {
-    PortSample latest = Collections.max(samples, Comparator.comparingLong(PortSample::timeMs));
+  private PortSample selectSample(Collection<PortSample> samples) {
+    PortSample latest = Collections.max(samples, TIME_ORDER);
     return collectorLabels.isEmpty()
         ? latest
         : samples.stream()

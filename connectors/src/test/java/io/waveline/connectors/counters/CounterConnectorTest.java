@@ -139,14 +139,16 @@ class CounterConnectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"995, 990, 995", "990, 995, 990", "930, 995, 995"})
-  void staysWithOneCollectorUntilItsScrapesEnd(int firstS, int secondS, long expectedS)
-      throws IOException {
+  @CsvSource({"995, b, 990, 995", "990, b, 995, 990", "930, b, 995, 995", "960, a, 995, 995"})
+  void staysWithOneCollectorUntilItsScrapesEnd(
+      int firstS, String secondInstance, int secondS, long expectedS) throws IOException {
     String series =
         """
-        {"metric":{"waveline_time":"1","instance":"%s","job":"j","source":"leaf"},"value":[0,"%d"]}
+        {"metric":{"waveline_time":"1","instance":"%s","job":"%s","source":"leaf"},"value":[0,"%d"]}
         """;
-    serveSeries(series.formatted("b", secondS), series.formatted("a", firstS));
+    serveSeries(
+        series.formatted(secondInstance, "second", secondS),
+        series.formatted("a", "first", firstS));
     String url = config.prometheus().getFirst().url();
     try (PrometheusSource source =
         new PrometheusSource(

@@ -58,7 +58,7 @@ public record DrainObservation(
         isLocated);
   }
 
-  public DrainObservation withLocation(@Nullable Boolean isFaultLocated) {
+  public DrainObservation withLocation(boolean isFaultLocated) {
     return new DrainObservation(
         id,
         service,
@@ -70,6 +70,23 @@ public record DrainObservation(
         objections,
         hasLaterFault,
         isFaultLocated);
+  }
+
+  /** Returns the observation without the fields of analysis version 13. */
+  public DrainObservation omitVersion13Fields() {
+    DrainTraffic counts =
+        new DrainTraffic(traffic.link(), traffic.replacements(), traffic.windowCount());
+    return new DrainObservation(
+        id,
+        service,
+        isNamed,
+        isFaultConfirmed,
+        counts,
+        ignoredLinks,
+        safety,
+        objections,
+        hasLaterFault,
+        null);
   }
 
   public DrainObservation withLaterFault(@Nullable Boolean hasFault) {

@@ -91,6 +91,12 @@ final class DrainVerifier {
                     "Another fault began after the grant, and may be what slows the traffic.",
                     drained.sumCounts());
               }
+              if (outcome.undoAdvised() && before.isOfHost() && wereSiblingsSpared()) {
+                return createOutcome(
+                    Result.INCONCLUSIVE,
+                    "The host's other cables have become slow, which an event at the host can cause.",
+                    drained.sumCounts());
+              }
               boolean hasHelped =
                   outcome.result() == Result.RECOVERED || outcome.result() == Result.IMPROVED;
               return mayBeElsewhere && hasHelped
@@ -100,6 +106,15 @@ final class DrainVerifier {
                       drained.sumCounts())
                   : outcome;
             });
+  }
+
+  /** Returns whether the link was clearly slower than its replacements before the drain. */
+  private boolean wereSiblingsSpared() {
+    return wasSlow
+        && before.link().getSlowRate(band) - before.replacements().getSlowRate(band)
+            > ERROR_COUNT
+                * StrictMath.hypot(
+                    before.link().getRateError(band), before.replacements().getRateError(band));
   }
 
   private Optional<Outcome> compareTraffic(DrainTraffic drained) {
@@ -142,7 +157,7 @@ final class DrainVerifier {
     if (!isNamed && lowRate > SLOW_FACTOR * after.getExpectedRate(band)) {
       return createOutcome(Result.NOT_HELPED, STILL_SLOW_CONCLUSION, after);
     }
-    return wasHealthy()
+    return wasHealthy() && !before.isPacketSampled()
         ? createOutcome(
             Result.NOT_HELPED,
             "The drain did not help, because the link had no slow flows of its own. Undo it.",
@@ -159,6 +174,9 @@ final class DrainVerifier {
     double healthyRate =
         Math.max(before.link().getExpectedRate(band), returned.replacements().getSlowRate(band));
     double maxExcess = wasSlow ? MAX_RECOVERED_SHARE * computeExcess(band) : MAX_HEALTHY_EXCESS;
+    if (returned.validity() != null) {
+      maxExcess = Math.min(maxExcess, MAX_HEALTHY_EXCESS);
+    }
     String figures =
         " Since its return, %s were slow, against %s on healthy links."
             .formatted(formatRate(link), formatPercent(healthyRate));
@@ -166,10 +184,11 @@ final class DrainVerifier {
     if (lowRate > Math.max(SLOW_FACTOR * healthyRate, healthyRate + maxExcess)) {
       return Optional.of(new Conclusion(State.STILL_FAULTY, "The link is still faulty." + figures));
     }
-    // Flows cannot show the repair of a fault that only counters have shown.
-    if ((wasSlow || !isNamed)
+    // Flows cannot show the repair of a fault that only counters have shown, and sampled packets
+    // only that of a fault that they have shown.
+    if ((wasSlow || !(isNamed || returned.isPacketSampled()))
         && !isStillNamed
-        && returned.windowCount() >= MIN_RETURNED_WINDOW_COUNT
+        && returned.getCountedWindowCount() >= MIN_RETURNED_WINDOW_COUNT
         && isHealthy(link, healthyRate, maxExcess)) {
       return Optional.of(new Conclusion(State.VERIFIED, "The link is healthy." + figures));
     }

@@ -92,6 +92,61 @@ final class DrainVerifierTest {
     assertThat(states.contains(State.VERIFIED)).isEqualTo(expected == State.VERIFIED);
   }
 
+  /** The link had 80% slow flows, or as few as healthy ones. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.80, 0.01, 0, false, VERIFIED",
+    "0.80, 0.01, 0, true, VERIFIED",
+    "0.80, 0.10, 0, false, STILL_FAULTY",
+    "0.80, 0.01, 43, false, UNVERIFIED",
+    "0.01, 0.01, 0, false, VERIFIED",
+    "0.01, 0.01, 0, true, UNVERIFIED"
+  })
+  void verifiesOnlyWhatTheCountedWindowsShow(
+      double earlierRate, double rate, int uncountedCount, boolean isSampled, State expected) {
+    DrainTraffic returned =
+        new DrainTraffic(
+            drawCounts(4_000, rate),
+            drawCounts(12_000, HEALTHY_RATE),
+            60,
+            new DrainTraffic.Validity(uncountedCount, isSampled, false));
+
+    assertThat(
+            new DrainVerifier(drawEarlierTraffic(200, earlierRate, HEALTHY_RATE), false)
+                .assessReturn(returned, false))
+        .map(DrainVerifier.Conclusion::state)
+        .contains(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, NOT_HELPED", "true, INCONCLUSIVE"})
+  void takesNoLackOfSlowPacketSamplesForHealth(boolean isSampled, Result expected) {
+    DrainTraffic healthy =
+        new DrainTraffic(
+            drawCounts(4_000, HEALTHY_RATE),
+            drawCounts(12_000, HEALTHY_RATE),
+            6,
+            new DrainTraffic.Validity(0, isSampled, false));
+
+    assertThat(new DrainVerifier(healthy, false).assessDrain(healthy, false, true))
+        .map(Drain.Outcome::result)
+        .contains(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.01, true, INCONCLUSIVE", "0.01, false, NOT_HELPED", "0.30, true, NOT_HELPED"})
+  void advisesNoUndoIfTheSparedCablesOfAHostBecomeSlow(
+      double siblingRate, boolean isOfHost, Result expected) {
+    DrainTraffic.Validity validity = new DrainTraffic.Validity(0, false, isOfHost);
+    DrainTraffic before =
+        new DrainTraffic(drawCounts(1_000, 0.3), drawCounts(1_000, siblingRate), 4, validity);
+    DrainTraffic after = new DrainTraffic(FlowCounts.ZERO, drawCounts(3_000, 0.3), 6, validity);
+
+    assertThat(new DrainVerifier(before, true).assessDrain(after, false, false))
+        .map(Drain.Outcome::result)
+        .contains(expected);
+  }
+
   private <T> T runTrial(
       int recordCount,
       double rate,
