@@ -1,4 +1,4 @@
-# input-7: one scrape of a lowered speed raised an alarm
+# input-7, retest-6: one scrape of a lowered speed raised an alarm
 
 **Found by** an independent model testing the counter connector with two presets.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The fix of recheck-3 copied that reading into each later sample, and the analysis took those for repeated readings.
 
-**Fix.** A speed from another preset goes into one sample, and into further ones only once that preset has read it twice in a row.
+**Fix.** A speed from another preset is used only once that preset has read it twice in a row.
 
-**Test.** `PresetSelectorTest`.
+**First attempt (retest-6).** A new reading went into one sample. An independent model then showed that two connectors, or one that restarts, put it into different samples, which raised the alarm again in three of three runs.
+
+**Test.** `PresetSelectorTest`. Two tests of `CounterPollerTest` now give each speed a second reading.
 
 **Cost.** After a change, the port's speed is unknown until the second reading.

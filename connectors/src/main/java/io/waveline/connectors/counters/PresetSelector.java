@@ -32,12 +32,7 @@ final class PresetSelector {
       long timeMs,
       @Nullable Double speedBps,
       boolean isSpeedRepeated,
-      boolean isSpeedUsed,
-      @Nullable Double status) {
-    Reading markSpeedUsed() {
-      return new Reading(preset, hasErrorCounter, timeMs, speedBps, isSpeedRepeated, true, status);
-    }
-  }
+      @Nullable Double status) {}
 
   /** The latest reading of each preset, sorted by {@link #PREFERRED_FIRST}. */
   private final Map<Integer, List<Reading>> readingsByPort = new HashMap<>();
@@ -63,19 +58,16 @@ final class PresetSelector {
             sample.timeMs(),
             speedBps,
             previous.filter(reading -> Objects.equals(reading.speedBps(), speedBps)).isPresent(),
-            /* isSpeedUsed= */ false,
             values.get(PortMetric.UP)));
     readings.sort(PREFERRED_FIRST);
     if (readings.getFirst().preset() != preset) {
       return Optional.empty();
     }
-    for (int index = 0; index < readings.size(); index++) {
-      Reading reading = readings.get(index);
-      // The analysis takes two samples with one speed for two readings.
-      if (!values.containsKey(PortMetric.SPEED)
-          && (reading.isSpeedRepeated() || !reading.isSpeedUsed())) {
+    for (Reading reading : readings) {
+      // The analysis takes two samples with one speed for two readings, whichever connector sent
+      // them.
+      if (reading.isSpeedRepeated()) {
         values.computeIfAbsent(PortMetric.SPEED, _ -> reading.speedBps());
-        readings.set(index, reading.markSpeedUsed());
       }
       values.computeIfAbsent(PortMetric.UP, _ -> reading.status());
     }

@@ -131,6 +131,7 @@ class CounterPollerTest {
   void takesSpeedAndStatusFromAnotherPresetWhileThatIsScraped() throws IOException {
     Exporter gnmic = new Exporter(Preset.GNMIC);
     for (int speedGbps : new int[] {100, 25, 100}) {
+      node.addSample("leaf", "", "swp49", 1).setGauges(speedGbps, 0).pollSamples();
       for (int status : new int[] {1, 0}) {
         node.addSample("leaf", "", "swp49", 1).setGauges(speedGbps, status).pollSamples();
 
@@ -146,6 +147,7 @@ class CounterPollerTest {
 
   @Test
   void prefersTheGaugesOfTheSelectedPresetUnlessTheyAreUnknown() throws IOException {
+    node.addSample("leaf", "", "swp49", 1).setGauges(25, 0).pollSamples();
     node.addSample("leaf", "", "swp49", 1).setGauges(25, 0).pollSamples();
 
     snmp.addSample("leaf", "51", "swp49", 2).setGauges(100, 1).pollSamples();

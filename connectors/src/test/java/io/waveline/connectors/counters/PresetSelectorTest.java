@@ -14,10 +14,10 @@ class PresetSelectorTest {
   private final PresetSelector selector = new PresetSelector();
 
   @Test
-  void repeatsASpeedOnlyOnceTwoReadingsHaveIt() {
-    assertThat(runPeriod(0, 100)).containsExactly(100.0, null, null);
+  void usesASpeedOnlyOnceTwoReadingsHaveIt() {
+    assertThat(runPeriod(0, 100)).containsExactly(null, null, null);
     assertThat(runPeriod(30_000, 100)).containsExactly(100.0, 100.0, 100.0);
-    assertThat(runPeriod(60_000, 25)).containsExactly(25.0, null, null);
+    assertThat(runPeriod(60_000, 25)).containsExactly(null, null, null);
     assertThat(runPeriod(90_000, 25)).containsExactly(25.0, 25.0, 25.0);
   }
 
