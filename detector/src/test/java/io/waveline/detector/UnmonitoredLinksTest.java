@@ -12,6 +12,7 @@ import io.waveline.window.verdict.UnmonitoredLinks;
 import io.waveline.window.verdict.UnmonitoredLinks.Cause;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -74,6 +75,23 @@ class UnmonitoredLinksTest {
     assertThat(DetectableLosses.findRate(losses.decodeSteps()[link]))
         .isGreaterThan(losses.median());
     assertThat(losses.median()).isLessThanOrEqualTo(0.02);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 1", "0, 1000000"})
+  void statesNoLowerDetectableLossForServerTimeOrCoarseTimes(int serverMs, int resolutionUs) {
+    TestFabric control = new TestFabric().runWindows(10, HEALTHY);
+    fabric.rackExport =
+        (_, record, writer) -> {
+          record.timeResolutionUs = resolutionUs;
+          record.startUs -= record.startUs % resolutionUs;
+          record.endUs -= record.endUs % resolutionUs;
+          writer.addRecord(record);
+        };
+    fabric.runWindows(10, flow -> flow.durationMs += serverMs);
+
+    assertThat(getMedianDetectableLoss(fabric))
+        .isGreaterThanOrEqualTo(getMedianDetectableLoss(control));
   }
 
   @Test
@@ -212,6 +230,11 @@ class UnmonitoredLinksTest {
     assertThat(fabric.verdicts).anyMatch(verdict -> !verdict.alarmChanges().isEmpty());
     assertThat(reordered.verdicts.stream().map(verdict -> verdict.window().digest()))
         .isEqualTo(fabric.verdicts.stream().map(verdict -> verdict.window().digest()).toList());
+  }
+
+  private static double getMedianDetectableLoss(TestFabric run) {
+    return Objects.requireNonNullElse(
+        run.verdicts.getLast().details().diagnostics().detectableLosses().median(), 1.0);
   }
 
   private static boolean isFirstHost(long address) {

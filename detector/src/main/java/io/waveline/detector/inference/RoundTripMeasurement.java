@@ -23,7 +23,6 @@ final class RoundTripMeasurement {
   private static final int MAX_SMALL_FLOW_PACKETS = 150;
 
   private static final int MIN_SMALL_FLOW_COUNT = 20;
-  private static final int MAX_LOCAL_DISTANCE_CLASS = 2;
 
   /** A direction with fewer data flows than this multiple of the other's has only ACKs to shape. */
   private static final double MIN_DIRECTION_RATIO = 0.01;
@@ -64,7 +63,7 @@ final class RoundTripMeasurement {
   private static boolean spansLocalRoundTrip(LinkFlow flow) {
     return (GroupKey.isTcp(flow.groupKey()) || flow.isTunneled())
         && (flow.hasTrait(LinkFlow.NEW_CONNECTION) || flow.dataPackets() > MAX_SINGLE_ROUND_PACKETS)
-        && GroupKey.getDistanceClass(flow.groupKey()) <= MAX_LOCAL_DISTANCE_CLASS
+        && GroupKey.getDistanceClass(flow.groupKey()) <= GroupKey.MAX_LOCAL_DISTANCE_CLASS
         && !flow.hasTrait(LinkFlow.CENSORED | LinkFlow.UNANSWERED)
         && !flow.hasCoarseDuration();
   }

@@ -23,6 +23,9 @@ public final class GroupKey {
 
   public static final int PATH_CLASS_SHIFT = 6;
 
+  /** The highest distance class within a region. */
+  public static final int MAX_LOCAL_DISTANCE_CLASS = 2;
+
   private static final long SIZE_MASK = 63;
   private static final int SERVICE_SHIFT = 24;
   private static final long REUSED_TCP = 3L << 30;

@@ -9,6 +9,7 @@ import io.waveline.detector.scoring.ThresholdTable;
 import io.waveline.window.verdict.DetectableLosses;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -28,15 +29,14 @@ final class LossResponse {
   private static final double SEGMENT_BYTES = 1448;
   private static final double MATHIS_CONSTANT = 1.22;
 
-  /** The round-trip time of a distance is taken to be this quantile of its records' durations. */
+  /** The round-trip time between regions is estimated from this quantile of the durations. */
   private static final double ROUND_TRIP_QUANTILE = 0.05;
 
-  /**
-   * Timestamps in milliseconds hide shorter times, so those within a region are bounded by this.
-   */
+  /** Within a region, a longer duration is the server's time or the resolution of the times. */
   private static final double LOCAL_ROUND_TRIP_S = 100e-6;
 
-  private static final double MAX_LOCAL_DURATION_S = 2e-3;
+  /** A sample's size is known only within this factor, and so is its duration. */
+  private static final double SIZE_CLASS_FACTOR = 2;
 
   /** Attribution cannot tell a lesser slowdown from the variation of hosts. */
   private static final double MIN_SLOWDOWN = 2;
@@ -56,15 +56,8 @@ final class LossResponse {
     Map<Boolean, List<PeerModel.Sample>> samplesByLength =
         peers.drawSamples(SAMPLE_SIZE).stream()
             .collect(Collectors.partitioningBy(LossResponse::isLong));
-    List<PeerModel.Sample> shortSamples = samplesByLength.getOrDefault(false, List.of());
     Map<Integer, Double> roundTripByDistance =
-        shortSamples.stream()
-            .filter(sample -> !isPacketSampled(sample))
-            .collect(
-                Collectors.groupingBy(
-                    sample -> GroupKey.getDistanceClass(sample.groupKey()),
-                    Collectors.collectingAndThen(
-                        Collectors.toList(), LossResponse::estimateRoundTripS)));
+        estimateRoundTripsS(samplesByLength.getOrDefault(false, List.of()));
     samplesByLength.forEach(
         (isLong, samples) -> {
           for (PeerModel.Sample sample : samples) {
@@ -110,11 +103,14 @@ final class LossResponse {
           (slowedS + HANDSHAKE_TIMEOUT_S) / durationS,
           weight * handshakeShare,
           rates[step]);
+      double timeoutS = Math.max(1, timeoutCount) * RETRANSMISSION_TIMEOUT_S;
+      // In whole seconds, a shorter wait adds either a second or nothing.
+      double measuredS = isCoarse(sample) ? Math.max(1, timeoutS) : timeoutS;
       addOutcome(
           sample,
           levels,
-          (slowedS + Math.max(1, timeoutCount) * RETRANSMISSION_TIMEOUT_S) / durationS,
-          weight * timeoutShare,
+          (slowedS + measuredS) / durationS,
+          weight * timeoutShare * timeoutS / measuredS,
           rates[step]);
       addOutcome(
           sample,
@@ -140,13 +136,38 @@ final class LossResponse {
     }
   }
 
-  private static double estimateRoundTripS(List<PeerModel.Sample> samples) {
-    double durationS =
+  /**
+   * Returns the round-trip times by distance class. An overestimate would understate the detectable
+   * loss, so only the time by which remote flows exceed those within a region counts.
+   */
+  private static Map<Integer, Double> estimateRoundTripsS(List<PeerModel.Sample> samples) {
+    Map<Integer, Double> durationByDistance =
         samples.stream()
-            .mapToDouble(LossResponse::getDurationS)
-            .sorted()
-            .toArray()[(int) (ROUND_TRIP_QUANTILE * samples.size())];
-    return durationS < MAX_LOCAL_DURATION_S ? Math.min(durationS, LOCAL_ROUND_TRIP_S) : durationS;
+            .filter(sample -> !isPacketSampled(sample) && !isCoarse(sample))
+            .collect(
+                Collectors.groupingBy(
+                    sample -> GroupKey.getDistanceClass(sample.groupKey()),
+                    TreeMap::new,
+                    Collectors.collectingAndThen(
+                        Collectors.toList(), LossResponse::findShortDurationS)));
+    double localS =
+        durationByDistance.entrySet().stream()
+            .filter(entry -> entry.getKey() <= GroupKey.MAX_LOCAL_DISTANCE_CLASS)
+            .mapToDouble(Map.Entry::getValue)
+            .max()
+            .orElse(0);
+    durationByDistance.replaceAll(
+        (_, durationS) ->
+            Math.max(
+                Math.min(durationS, LOCAL_ROUND_TRIP_S), durationS - SIZE_CLASS_FACTOR * localS));
+    return durationByDistance;
+  }
+
+  private static double findShortDurationS(List<PeerModel.Sample> samples) {
+    return samples.stream()
+        .mapToDouble(LossResponse::getDurationS)
+        .sorted()
+        .toArray()[(int) (ROUND_TRIP_QUANTILE * samples.size())];
   }
 
   private static boolean isLong(PeerModel.Sample sample) {
@@ -157,6 +178,10 @@ final class LossResponse {
     return (sample.groupKey() & GroupKey.PACKET_SAMPLED) != 0;
   }
 
+  private static boolean isCoarse(PeerModel.Sample sample) {
+    return (sample.groupKey() & GroupKey.COARSE_TIMES) != 0;
+  }
+
   /** A long record is taken to be a slice of the required active timeout, 10 s. */
   private static double getOctets(PeerModel.Sample sample) {
     return isLong(sample)
@@ -165,6 +190,7 @@ final class LossResponse {
   }
 
   private static double getDurationS(PeerModel.Sample sample) {
-    return getOctets(sample) / LogThroughput.decode(sample.value());
+    double durationS = getOctets(sample) / LogThroughput.decode(sample.value());
+    return isCoarse(sample) ? Math.max(1, Math.rint(durationS)) : durationS;
   }
 }
