@@ -374,7 +374,12 @@ public final class Candidate implements CandidateView {
     PolicyState policyState = hasSwitchEvidence ? episode.policyState : PolicyState.INITIAL;
     episode = new Episode();
     episode.policyState = policyState;
-    location.clearSums();
+    if (isAudited()) {
+      // The baseline has learned the slow flows, so they give no score that keeps the episode.
+      location.clearAlternatives();
+    } else {
+      location.clearSums();
+    }
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.waveline.detector.attribution.causes.NetworkStack;
 import io.waveline.detector.attribution.model.FlowSelection;
 import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.detector.baseline.HostOffsets;
+import io.waveline.detector.localization.CableComparison;
 import io.waveline.detector.observation.Incasts;
 import io.waveline.detector.scoring.LogThroughput;
 
@@ -44,8 +45,12 @@ public record HostAudit(long startMs, int level, HostOffsets.Pair offsets) {
     return (nowMs - startMs) % REVIEW_INTERVAL_MS == 0;
   }
 
-  /** Judges {@code flows}, which are scored with {@link #offsets}. */
-  public Result reviewFlows(AttributionInput input, FlowSelection flows) {
+  /**
+   * Judges {@code flows}, which are scored with {@link #offsets}.
+   *
+   * @param cables the comparison with the host's other links, which share its network stack
+   */
+  public Result reviewFlows(AttributionInput input, FlowSelection flows, CableComparison cables) {
     boolean isOverdue = input.nowMs() - startMs >= TIMEOUT_MS;
     if (flows.indexes().length < MIN_FLOW_COUNT && !isOverdue) {
       return Result.UNDECIDED;
@@ -60,9 +65,11 @@ public record HostAudit(long startMs, int level, HostOffsets.Pair offsets) {
         attribution.alternatives().stream()
             .filter(other -> !other.isRuledOut() && !(other.cause() instanceof CountCause))
             .toList();
+    Result withoutFault = (isOverdue || !cables.hasContrast()) ? Result.NO_FAULT : Result.UNDECIDED;
     if (!hasFastReference()
+        && !cables.isIsolated()
         && NetworkStack.canExplainChronicImpairment(input, attribution.fault())) {
-      return Result.NO_FAULT;
+      return withoutFault;
     }
     if (objections.isEmpty()) {
       return Result.FAULT;
@@ -75,7 +82,7 @@ public record HostAudit(long startMs, int level, HostOffsets.Pair offsets) {
                     other.evidence() < 0
                         && (other.category() == Category.HOST
                             || other.category() == Category.SERVICE));
-    return hasHostWon || isOverdue ? Result.NO_FAULT : Result.UNDECIDED;
+    return hasHostWon || isOverdue ? withoutFault : Result.UNDECIDED;
   }
 
   /** A host that has always had an incast or a scan has far more flows in one direction. */

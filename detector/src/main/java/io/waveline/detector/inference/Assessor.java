@@ -195,7 +195,8 @@ final class Assessor {
         HostSlowdown.replaceOffsets(
             selectFlows(sampled.flows, sampled, observation),
             HostOffsets.Pair.decodeOffsets(observation.hostOffsets(), link),
-            audit.offsets()));
+            audit.offsets()),
+        sampled.candidate.getLocation().cables);
   }
 
   private static void reviewAlarm(SampledSuspect sampled, Observation observation) {

@@ -114,6 +114,11 @@ public final class CableComparison {
         && findTiedLinks().findAny().isEmpty();
   }
 
+  /** Returns whether the cable has had more slow flows than its siblings, if only by chance. */
+  public boolean hasContrast() {
+    return sums.links.length > 0 && computeContrast(ownMember) > 0;
+  }
+
   /**
    * Returns the evidence that the cable is slower than its siblings, in the direction with less.
    */

@@ -114,10 +114,15 @@ public final class LocationEvidence {
   }
 
   public void clearSums() {
+    clearAlternatives();
+    cables.clearSums();
+  }
+
+  /** Clears all sums but those of {@link #cables}. */
+  public void clearAlternatives() {
     windowCount = 0;
     gain = 0;
     sums.clear();
-    cables.clearSums();
     Arrays.fill(dataRates, 0);
   }
 
