@@ -1,9 +1,9 @@
-# accuracy-6: unreported members of another bundle withhold a reported cable's alarm
+# accuracy-6: unreported members of another bundle withheld a reported cable's alarm
 
-Found by an independent model testing accuracy. Behind an opaque hash, a cable that both ends report dropped 3% of its packets and hurt 899 to 1,374 flows. It got only a `link_set` with the cables of another plane, whose switches report only their bundles. The bug is open.
+Found by an independent model testing accuracy. Behind an opaque hash, a cable that both ends report dropped 3% of its packets and hurt 899 to 1,374 flows. It got only a `link_set` with the cables of another plane, whose switches report only their bundles.
 
-**Cause.** This comes from reading the code. The ACKs of the slow flows may cross those other cables. `OpaqueExposures.estimateMaxRates` allows a link without known paths to affect all of its flows, although the flows that are reported on its bundle are fast. The faulty cable therefore gains no margin over it.
+**Cause.** The ACKs of the slow flows may cross those other cables. `OpaqueExposures.estimateMaxRates` allowed a link without known paths to affect all of its flows, although the flows whose data may cross it were fast. The faulty cable therefore gained no margin over it.
 
-**Possible fix.** The flows that are reported on a bundle could bound the rate of its members. This has not been tried.
+**Fix.** A hash spreads ACKs as it spreads data, however unevenly. If a flow's data is known to cross the candidate, a rival on its ACK path is therefore bounded by twice the upper bound of its rate for data. The reported case gets its alarm after 70 s.
 
-**Tests.** `RedundantCablesTest.namesALossyCableIfOnlyAnotherBundleHasUnreportedMembers` is an expected failure. Its control, `namesALossyCableBehindAnOpaqueHash`, reports all members and gets the alarm.
+**Tests.** `RedundantCablesTest.namesALossyCableIfOnlyAnotherBundleHasUnreportedMembers`, and its control `namesALossyCableBehindAnOpaqueHash`.

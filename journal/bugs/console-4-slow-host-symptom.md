@@ -6,6 +6,6 @@ Found by an independent model testing the console.
 
 **Fix.** Loss and latency are reported only if they fit better than a factor or a wait. Otherwise the symptom is `unknown`, which reads "slow flows".
 
-**Not fixed.** The same report has 3% loss between regions that read "Reduced rate". That was not examined.
+**Between regions.** The same report has 3% loss on a link between regions that read "Reduced rate", which repeated on two of two links. `SquareRootLaw` tells loss from a shaper by flows of different distances, and such a link has only one distance. Its throughput ceiling is now published as `unknown`, unless port counters show a lower speed. A real reduced rate between regions therefore reads "slow flows" too. The alarm policy is unchanged.
 
-**Test.** `HostSymptomsTest.reportsNoSymptomOfALinkForAHostThatMultipliesDurations`.
+**Tests.** `HostSymptomsTest.reportsNoSymptomOfALinkForAHostThatMultipliesDurations` and `reportsACeilingAsAReducedRateOnlyWithinARegion`.

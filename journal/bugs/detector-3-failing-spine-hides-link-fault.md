@@ -8,7 +8,7 @@ Found by an independent model testing the detector, as a regression from the fix
 
 **What failed.** Applying that test to `switch` conclusions too gave the uplink's aggregation switch a false advisory in 2 of 6 runs. One link's outliers are no evidence for a second switch.
 
-**Still open.** The votes of a link's siblings count the slow flows of the failing switch. In a fabric of two tiers and two spines, both uplinks of the rack are then slow, and a mild fault on one gets a `switch` advisory for the rack and no alarm. With four spines, an uplink on which 5% of the flows had a timeout was not named either; its cause was not traced. `Siblings` would have to leave out the flows of a failing switch.
+**Still open.** The votes of a link's siblings count the slow flows of the failing switch. In a fabric of two tiers and two spines, both uplinks of the rack are then slow, and a mild fault on one gets a `switch` advisory for the rack and no alarm. With four spines, an uplink on which 5% of the flows had a timeout was not named either; its cause was not traced. Leaving the failing switch's own links out of the votes changed nothing, because the rack's six host links vote slow too. Only their flows within the rack could clear the switch, and the counts are not split by path.
 
 **Cost.** In 16 seeds of `fault-with-failing-switch`, the same faults were named and alarmed before and after, with no false alarm.
 

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Heavy loss on a host link, and the causes that make flows as slow. */
@@ -46,6 +47,22 @@ class HostSymptomsTest {
     assertThat(listRaisedAdvisories())
         .extracting(AdvisoryChange::summary)
         .noneMatch(summary -> summary.matches(".* 1\\d\\d% of the small flows.*"));
+  }
+
+  /** Loss on paths with one long round trip gives the same ceiling as a reduced rate. */
+  @ParameterizedTest
+  @CsvSource({"'', REDUCED_RATE", "east, UNKNOWN"})
+  void reportsACeilingAsAReducedRateOnlyWithinARegion(String spineRegion, Symptom expected) {
+    String uplink = TestFabric.getUplinkId(2, 1);
+    fabric.spineRegion = spineRegion;
+    fabric
+        .runWindows(12, TestFabric.HEALTHY)
+        .runWindows(
+            14, flow -> flow.durationMs += flow.sendsDataOver(uplink) ? flow.octets / 500.0 : 0);
+    assertThat(fabric.verdicts.stream().flatMap(verdict -> verdict.alarmChanges().stream()))
+        .extracting(AlarmChange::symptom)
+        .containsExactly(expected);
+    assertThat(listRaisedAdvisories()).allMatch(advisory -> advisory.symptom() == expected);
   }
 
   @ParameterizedTest

@@ -93,7 +93,6 @@ final class RedundantCablesTest {
 
   /** The ACKs of the slow flows may cross the other bundle, whose own flows are fast. */
   @Test
-  @ExpectedFailure(bug = "accuracy-6", message = "alarms for the reported cable")
   void namesALossyCableIfOnlyAnotherBundleHasUnreportedMembers() {
     RedundantFabric fabric = new RedundantFabric(1);
     fabric.unreportedSpine = 1;

@@ -55,6 +55,23 @@ public record Conclusion(
         : candidate.countQuietWindows();
   }
 
+  /**
+   * Returns the conclusion with the symptom that is published for {@code link}. Between regions all
+   * flows have the same long round trip, so loss gives them one throughput ceiling too.
+   */
+  public Conclusion withPublishedSymptom(int link, Topology topology) {
+    boolean mayBeLoss =
+        symptom == Symptom.REDUCED_RATE
+            && measurement
+                .filter(measured -> measured.source() == FaultEvidence.Source.PORT_COUNTERS)
+                .isEmpty()
+            && topology.getRegionIndex(topology.getSourceDevice(2 * link))
+                != topology.getRegionIndex(topology.getTargetDevice(2 * link));
+    return mayBeLoss
+        ? new Conclusion(kind, Symptom.UNKNOWN, onsetMs, device, description, measurement)
+        : this;
+  }
+
   public Conclusion withKind(Kind newKind) {
     return new Conclusion(newKind, symptom, onsetMs, device, description, measurement);
   }

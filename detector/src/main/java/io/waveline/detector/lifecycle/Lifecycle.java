@@ -6,6 +6,7 @@ import io.waveline.detector.conclusion.LocatedConclusion;
 import io.waveline.detector.conclusion.Measurement;
 import io.waveline.detector.localization.CandidateView;
 import io.waveline.detector.localization.Hypotheses;
+import io.waveline.detector.localization.JointLocation;
 import io.waveline.detector.localization.Location;
 import io.waveline.detector.localization.MaintenanceTies;
 import io.waveline.detector.localization.Positions;
@@ -162,8 +163,16 @@ public final class Lifecycle {
       location = positions.addConfusedLinks(location, candidate.getLink(), conclusion.isTraced());
     }
     location = maintenance.narrowLocation(location);
-    if (maintenance.markTiedLinks(location, observation)
-        || (conclusion.measurement().isEmpty() && maintenance.isTied(candidate.getLink()))) {
+    if (maintenance.markTiedLinks(location, observation)) {
+      Optional<Location> joint =
+          (kind == Kind.LINK_FAULT && conclusion.measurement().isEmpty())
+              ? JointLocation.findLocation(evidence, evidenceByLink.values(), observation)
+              : Optional.empty();
+      if (joint.isEmpty()) {
+        return Optional.empty();
+      }
+      location = joint.get();
+    } else if (conclusion.measurement().isEmpty() && maintenance.isTied(candidate.getLink())) {
       return Optional.empty();
     }
     if (kind == Kind.LINK_FAULT
@@ -382,7 +391,9 @@ public final class Lifecycle {
     AlarmChange change =
         AlarmChange.raise(
                 topology.getLinkId(candidate.getLink()), conclusion.selectCounts(candidate), false)
-            .withSymptom(conclusion.symptom(), conclusion.onsetMs());
+            .withSymptom(
+                conclusion.withPublishedSymptom(candidate.getLink(), topology).symptom(),
+                conclusion.onsetMs());
     alarmChanges.add(
         positions
             .findCaveat(evidence)

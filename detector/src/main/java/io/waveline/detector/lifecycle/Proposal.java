@@ -22,7 +22,8 @@ record Proposal(
     Conclusion conclusion,
     String summary) {
   static Proposal create(CandidateView candidate, LocatedConclusion located, Topology topology) {
-    Conclusion conclusion = located.conclusion();
+    Conclusion conclusion =
+        located.conclusion().withPublishedSymptom(candidate.getLink(), topology);
     Conclusion.Kind kind = conclusion.kind();
     Location location = located.location();
     List<Integer> links = location.links();

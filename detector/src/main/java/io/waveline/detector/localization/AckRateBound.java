@@ -29,19 +29,30 @@ final class AckRateBound {
 
   private static void limitBands(
       double[] rates, double[] exposures, double[] nullRates, int direction, int firstBand) {
-    double dataRate = 0;
-    double nullRate = 0;
     double ackRate = 0;
     for (int band = firstBand; band < BAND_COUNT; band++) {
-      dataRate += rates[Cells.getCell(direction, band)];
       ackRate += rates[Cells.getCell(2 + direction, band)];
-      nullRate += nullRates[band];
     }
-    double exposure = Math.max(1, exposures[Cells.getCell(direction, Severity.STALLED)]);
-    double error = Math.sqrt((dataRate + nullRate + 1 / exposure) / exposure);
-    double maxRate = MAX_RATE_RATIO * (dataRate + OpaqueExposures.CONFIDENCE_DEVIATIONS * error);
+    double exposure = exposures[Cells.getCell(direction, Severity.STALLED)];
+    double maxRate = computeMaxRate(rates, exposure, nullRates, direction, firstBand);
     for (int band = firstBand; band < BAND_COUNT && ackRate > maxRate; band++) {
       rates[Cells.getCell(2 + direction, band)] *= maxRate / ackRate;
     }
+  }
+
+  /**
+   * Returns an upper bound of the rate of {@code channel} in the bands from {@code firstBand} on.
+   */
+  static double computeMaxRate(
+      double[] rates, double flowCount, double[] nullRates, int channel, int firstBand) {
+    double rate = 0;
+    double nullRate = 0;
+    for (int band = firstBand; band < BAND_COUNT; band++) {
+      rate += rates[Cells.getCell(channel, band)];
+      nullRate += nullRates[band];
+    }
+    double exposure = Math.max(1, flowCount);
+    double error = Math.sqrt((rate + nullRate + 1 / exposure) / exposure);
+    return MAX_RATE_RATIO * (rate + OpaqueExposures.CONFIDENCE_DEVIATIONS * error);
   }
 }

@@ -2,8 +2,11 @@ package io.waveline.detector.localization;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.localization.WindowEvidence.SlowFlow;
 import io.waveline.detector.observation.Observation;
+import io.waveline.detector.rounds.LinkRows;
+import io.waveline.detector.rounds.ReportKeys;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
@@ -103,6 +106,27 @@ public final class MaintenanceTies {
                     observation.getUtilization(directedLink)
                         < MAX_REMAINING_SHARE
                             * observation.capacities().getUsualUtilization(directedLink));
+  }
+
+  /**
+   * Returns whether the path on which {@code member} may cross {@code link} takes a link in
+   * maintenance just before or after it. The flow is not excluded if it has other possible paths.
+   */
+  static boolean isInSeries(Member member, int link, Observation observation) {
+    Topology topology = observation.getTopology();
+    int directedLink = 2 * link + (member.channel & 1);
+    int[] hops = member.flow.record.hops();
+    for (int index = 0; index < hops.length; index++) {
+      int other = ReportKeys.getDirectedLink(hops[index]);
+      if (observation.isExcluded(other >> 1)
+          && ((hops[index] ^ member.channel) & 2) == 0
+          && member.flow.weights[index] >= member.weight * LinkRows.FULL_WEIGHT
+          && (topology.getTargetDevice(other) == topology.getSourceDevice(directedLink)
+              || topology.getSourceDevice(other) == topology.getTargetDevice(directedLink))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static IntStream listRivals(CandidateView candidate, Topology topology) {

@@ -22,6 +22,9 @@ final class OpaqueExposures {
   static final double CONFIDENCE_DEVIATIONS = 2;
   private static final double MIN_EXPOSURE_SHARE = 0.3;
 
+  /** The ACKs of some flows can take a link this many times as often as the data of all flows. */
+  private static final double MAX_ACK_SHARE_RATIO = 2;
+
   private OpaqueExposures() {}
 
   /**
@@ -40,7 +43,11 @@ final class OpaqueExposures {
     List<Member> crossing = new ArrayList<>();
     List<Member> avoiding = new ArrayList<>();
     for (Member member : evidence.members) {
-      (mayCross(member, alternativeLink) ? crossing : avoiding).add(member);
+      if (mayCross(member, alternativeLink)) {
+        crossing.add(member);
+      } else if (!MaintenanceTies.isInSeries(member, evidence.link, observation)) {
+        avoiding.add(member);
+      }
     }
     return computeAvoidingGain(evidence, avoiding, observation)
         + computeCrossingGain(evidence, crossing, alternativeLink, alternativeRates, observation);
@@ -110,13 +117,22 @@ final class OpaqueExposures {
   /**
    * Returns, by direction, the highest share of its flows that {@code alternative} can affect. Only
    * the flows that are known to cross it bound that share, since a hash may keep all others off it.
-   * {@code alternative} has just been fitted.
+   * The ACK channels that follow have a bound for each counted flow, since a hash spreads ACKs as
+   * it spreads data. Maintenance excludes the data flows, which leaves the rate among all flows
+   * whose ACKs may cross the link. {@code alternative} has just been fitted.
    */
   static double[] estimateMaxRates(WindowEvidence alternative) {
     alternative.assignResponsibilities();
-    double[] rates = {alternative.hasKnownPaths(0) ? 0 : 1, alternative.hasKnownPaths(1) ? 0 : 1};
+    double[] rates = new double[CHANNEL_COUNT];
+    for (int direction = 0; direction < 2; direction++) {
+      rates[direction] = alternative.hasKnownPaths(direction) ? 0 : 1;
+      rates[2 + direction] =
+          alternative.isMaintained
+              ? alternative.computeMaxRate(2 + direction)
+              : MAX_ACK_SHARE_RATIO * alternative.computeMaxRate(direction);
+    }
     for (Member member : alternative.members) {
-      if (member.weight == 1 && member.channel < rates.length) {
+      if (member.weight == 1 && member.channel < 2) {
         rates[member.channel] +=
             WindowEvidence.CAUSE_RATE_FACTOR
                 * member.responsibility
@@ -192,7 +208,11 @@ final class OpaqueExposures {
       if (hops[index] >> 2 == link && weight > 0) {
         boolean isIndependent =
             weight < LinkRows.FULL_WEIGHT && ((hops[index] ^ member.channel) & 2) != 0;
-        rate = Math.max(rate, rates[hops[index] & 1] / (isIndependent ? 2 : 1));
+        double hopRate = rates[hops[index] & 1] / (isIndependent ? 2 : 1);
+        if (isIndependent && member.channel < 2 && member.weight == 1) {
+          hopRate = Math.min(hopRate, rates[hops[index] & 3] * weight / LinkRows.FULL_WEIGHT);
+        }
+        rate = Math.max(rate, hopRate);
       }
     }
     return rate;

@@ -385,8 +385,7 @@ public final class WindowEvidence {
 
   /** Fits {@link #rates} given the flows' present added rates, and returns the gain in nats. */
   double fitRates() {
-    double[] bandRates = new double[BAND_COUNT];
-    Arrays.setAll(bandRates, band -> observation.model().getBandRate(link, band));
+    double[] bandRates = listBandRates();
     // Certain members without an added rate have equal terms, so they are only counted.
     int[] plainCounts = new int[Cells.COUNT];
     List<Member> others = new ArrayList<>();
@@ -439,6 +438,19 @@ public final class WindowEvidence {
       }
     }
     return sumBestPattern(logSums);
+  }
+
+  private double[] listBandRates() {
+    double[] bandRates = new double[BAND_COUNT];
+    Arrays.setAll(bandRates, band -> observation.model().getBandRate(link, band));
+    return bandRates;
+  }
+
+  /** Returns an upper bound of the sum of the latest fit's rates in {@code channel}. */
+  double computeMaxRate(int channel) {
+    double flowCount =
+        getMultiplicity(channel) * exposures[Cells.getCell(channel, Severity.STALLED)];
+    return AckRateBound.computeMaxRate(rates, flowCount, listBandRates(), channel, Severity.MILD);
   }
 
   /** Sets each member's responsibility and unexplained share from the latest fit. */
