@@ -8,6 +8,7 @@ import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.topology.ParallelLinks;
+import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.window.verdict.Evidence;
 import io.waveline.window.verdict.Rounding;
@@ -215,10 +216,13 @@ record VolumeDrop(
 
   /**
    * A route change that the feed missed moves the reported data paths, but not the traced ACK
-   * paths. The records of masked flows do not count, but their load does.
+   * paths. The records of masked flows do not count, but their load does. Shutting down a member of
+   * a bundle changes no route, so the records of all members must be missing.
    */
   private boolean isSelective(int directedLink, Observation observation) {
     return !observation.getTopology().isHostLink(directedLink >> 1)
+        && listOtherMembers(directedLink, observation.getTopology())
+            .allMatch(member -> countRecords(member, 0, observation) < DROPPED_SHARE * usualCount)
         && observation.getUtilization(directedLink)
             < 2 * DROPPED_SHARE * observation.capacities().getUsualUtilization(directedLink)
         && IntStream.of(0, 2)
@@ -231,6 +235,12 @@ record VolumeDrop(
                       && countRecords(directedLink, channel, observation)
                           < DROPPED_SHARE / 2 * expectedCount;
                 });
+  }
+
+  private static IntStream listOtherMembers(int directedLink, Topology topology) {
+    return topology.isRedundantLink(directedLink >> 1)
+        ? IntStream.of(ControlLinks.of(topology).listDirectedControls(directedLink))
+        : IntStream.empty();
   }
 
   /** Returns whether the parallel links of a core link have not dropped with it. */

@@ -6,12 +6,14 @@ import static io.waveline.cli.SimulatedFabric.FLOW_SAMPLING;
 import static io.waveline.cli.SimulatedFabric.PACKET_SAMPLING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Maintenance, shutdowns and power-offs must get no healthy link named. */
@@ -36,6 +38,29 @@ class PlannedWorkTest {
     assertThat(fabric.analyzeRun(150, 1)).contains("alarm L125 raised");
   }
 
+  @ParameterizedTest
+  @CsvSource({"down, 1", "up, 2"})
+  void workingRackSwitchInMaintenanceHidesNoOneWayLossOfItsPartner(String direction, int seed)
+      throws IOException {
+    assertAlarmBesideMaintainedPartner(direction, seed);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "maintained-partner", message = "changes beside the maintenance")
+  void workingRackSwitchInMaintenanceHidesNoTwoWayLossOfItsPartner() throws IOException {
+    assertAlarmBesideMaintainedPartner("both", 3);
+  }
+
+  private void assertAlarmBesideMaintainedPartner(String direction, int seed) throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, DUAL_HOMED_HOSTS, FLOW_SAMPLING);
+    fabric.addMaintenance("device", "tor19", 70, 900);
+    fabric.addEvent("L125", 80, 900, "loss, loss_rate: 0.05, direction: " + direction);
+
+    assertThat(fabric.analyzeRun(130, seed))
+        .as("changes beside the maintenance")
+        .contains("alarm L125 raised");
+  }
+
   @Test
   void deadSwitchInMaintenanceDoesNotBlameTheOtherEndsOfItsBundles() throws IOException {
     SimulatedFabric fabric = new SimulatedFabric(directory, BUNDLES, FLOW_SAMPLING);
@@ -43,6 +68,27 @@ class PlannedWorkTest {
     fabric.addEvent("L100", 85, 169, "switch_failure, loss_rate: 1");
 
     assertThat(fabric.analyzeRun(200, 1)).isEmpty();
+  }
+
+  /** With three pods, the maintenance leaves the spine's other two links in series. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {DUAL_HOMED_HOSTS + "; L148; L152", "planes: 4, opaque_fraction: 1; L152; L160"})
+  void lossySpineWithALinkInMaintenanceGetsALinkSet(
+      String fabricKeys, String firstLink, String secondLink) throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, fabricKeys, FLOW_SAMPLING);
+    fabric.addMaintenance("link", "L144", 40, 900);
+    fabric.addEvent("L144", 60, 100, "switch_failure, loss_rate: 0.1, direction: both");
+
+    assertThat(fabric.analyzeRun(100, 1))
+        .isNotEmpty()
+        .allSatisfy(
+            change ->
+                assertThat(change)
+                    .startsWith("link_set")
+                    .contains(firstLink, secondLink)
+                    .doesNotContain("L144"));
   }
 
   /** With two pods, all flows of a spine link also cross the spine's other link. */
@@ -101,6 +147,17 @@ class PlannedWorkTest {
         .filteredOn(change -> change.startsWith("alarm"))
         .anyMatch(change -> change.endsWith("drained"))
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void healthyMemberGetsNoAlarmAfterItsShutdown() throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, BUNDLES, PACKET_SAMPLING);
+    fabric.utilization = 0.03;
+    for (String link : List.of("L100", "L114")) {
+      fabric.addEvent(link, 165, 900, "drain");
+    }
+
+    assertThat(fabric.analyzeRun(220, 3)).isEmpty();
   }
 
   @Test
