@@ -14,7 +14,7 @@ The new test then showed the same mistake in the bundles that take the traffic: 
 
 **Cost.** The members of a host's bundle need records that name them, or port counters. On 25 healthy fabrics (seeds 1000 to 1024), 3 of 217 safe requests are refused for an unreported sibling, under either kind of sampling. In all, 5 and 4 of the 217 are refused.
 
-**What remains.** Two or more dead members of another unreported bundle, or a dead member further along the way, still count as capacity. The records are equal with and without them. Assuming that every such bundle has a single member would refuse any drain near a bundle of eight that is over an eighth full.
+**What remains.** Two or more dead members of another unreported bundle, or a dead member further along the way, still count as capacity. The records are equal with and without them. Assuming that every such bundle has a single member would refuse any drain near a bundle of eight that is over an eighth full. `noGrantFillsADistantBundleWithUnreportedDeadMembers` is expected to fail.
 
 ## Two earlier reproductions expected such a grant
 

@@ -6,6 +6,7 @@ import io.waveline.cluster.state.RandomFabric.Cable;
 import io.waveline.cluster.state.RandomFabric.Loads;
 import io.waveline.cluster.state.RandomFabric.Node;
 import io.waveline.cluster.state.RandomFabric.Trunk;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.window.drain.Drain;
 import java.util.ArrayList;
@@ -13,8 +14,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -97,17 +100,28 @@ final class DrainGrantPropertyTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 7})
   void noGrantOfTheLastWorkingMemberCausesHarm(int seed) {
-    assertNoHarmBesideUnreportedMembers(seed, /* isSameBundle= */ true);
+    assertNoHarmBesideUnreportedMembers(seed, List::of);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {15, 33, 36})
   void noGrantFillsAnotherBundleWithUnreportedDeadMembers(int seed) {
-    assertNoHarmBesideUnreportedMembers(seed, /* isSameBundle= */ false);
+    assertNoHarmBesideUnreportedMembers(seed, own -> listOtherTrunks(own.lower, own));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unreported-members", message = "goes from")
+  void noGrantFillsADistantBundleWithUnreportedDeadMembers() {
+    assertNoHarmBesideUnreportedMembers(30, own -> listOtherTrunks(own.upper, own));
+  }
+
+  private static List<Trunk> listOtherTrunks(Node node, Trunk own) {
+    return node.trunks.stream().filter(trunk -> trunk != own).toList();
   }
 
   /** All but the first member of a bundle are down, and no record shows it. */
-  private void assertNoHarmBesideUnreportedMembers(int seed, boolean isSameBundle) {
+  private void assertNoHarmBesideUnreportedMembers(
+      int seed, Function<Trunk, List<Trunk>> listBundles) {
     random = createRandom(seed);
     fabric = new RandomFabric(random, 0.6);
     run = new DrainRun(fabric, createRandom(-seed), SamplingMode.FLOW);
@@ -116,11 +130,10 @@ final class DrainGrantPropertyTest {
     run.runWindows(12);
     int requestCount = 0;
     for (Cable cable : fabric.cables) {
-      for (Trunk trunk : cable.trunk().lower.trunks) {
+      for (Trunk trunk : listBundles.apply(cable.trunk())) {
         run.downCables.clear();
         run.downCables.addAll(trunk.cables.subList(1, trunk.cables.size()));
-        if ((trunk == cable.trunk()) == isSameBundle
-            && trunk.cables.size() > 1
+        if (trunk.cables.size() > 1
             && cable.equals(cable.trunk().cables.getFirst())
             && !findHarm(cable, 1).isEmpty()) {
           Drain drain = run.requestDrain(cable);
