@@ -4,9 +4,11 @@ Found by an independent model testing operations. With flow times in whole secon
 
 **Cause.** `LossResponse` took the shortest durations for the round trip if they were 2 ms or more. With such a round trip, the Mathis bound predicts a large slowdown at the least loss.
 
-**Fix.** The round trip within a region is at most 0.1 ms. Between regions, only the time by which flows exceed twice the local ones counts, and whole seconds show no round trip. In whole seconds, a timeout of 0.2 s adds a second to a fifth of the flows that have it.
+**Fix.** The round trip within a region is at most 0.1 ms. Between regions, only the time by which flows exceed twice the local ones counts, and whole seconds show no round trip.
 
-**Result.** In the reported runs, links state 2% to 5% with server time or persistent connections. Twice that was named on 11 of 12 links.
+**Result.** In the reported runs, links state 2% to 5% with server time or persistent connections. Twice that was named on 11 of 12 links. With whole seconds they state 10% to 20%, and twice that was named on all six.
+
+**What failed.** The last figure is too cautious, since the finder saw 5% named on five of those links, and it makes them `unknown`. Rounding the modeled timeouts to whole seconds changed none of the six figures, and was removed.
 
 **Cost.** A fabric whose local round trip is several milliseconds states a higher figure than it can detect.
 

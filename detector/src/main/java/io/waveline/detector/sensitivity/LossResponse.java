@@ -103,14 +103,11 @@ final class LossResponse {
           (slowedS + HANDSHAKE_TIMEOUT_S) / durationS,
           weight * handshakeShare,
           rates[step]);
-      double timeoutS = Math.max(1, timeoutCount) * RETRANSMISSION_TIMEOUT_S;
-      // In whole seconds, a shorter wait adds either a second or nothing.
-      double measuredS = isCoarse(sample) ? Math.max(1, timeoutS) : timeoutS;
       addOutcome(
           sample,
           levels,
-          (slowedS + measuredS) / durationS,
-          weight * timeoutShare * timeoutS / measuredS,
+          (slowedS + Math.max(1, timeoutCount) * RETRANSMISSION_TIMEOUT_S) / durationS,
+          weight * timeoutShare,
           rates[step]);
       addOutcome(
           sample,
@@ -190,7 +187,6 @@ final class LossResponse {
   }
 
   private static double getDurationS(PeerModel.Sample sample) {
-    double durationS = getOctets(sample) / LogThroughput.decode(sample.value());
-    return isCoarse(sample) ? Math.max(1, Math.rint(durationS)) : durationS;
+    return getOctets(sample) / LogThroughput.decode(sample.value());
   }
 }

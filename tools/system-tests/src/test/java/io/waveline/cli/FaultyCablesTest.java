@@ -4,6 +4,7 @@ import static io.waveline.cli.SimulatedFabric.DUAL_HOMED_HOSTS;
 import static io.waveline.cli.SimulatedFabric.FLOW_SAMPLING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,5 +26,17 @@ class FaultyCablesTest {
     assertThat(fabric.analyzeRun(120, 1))
         .filteredOn(change -> change.startsWith("alarm"))
         .containsExactly("alarm L20 raised");
+  }
+
+  /** The fault slows about 400 flows in two minutes. */
+  @Test
+  @ExpectedFailure(bug = "known-52", message = "changes that name the cable")
+  void namesACableWithATwentiethOfItsRate() throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, DUAL_HOMED_HOSTS, FLOW_SAMPLING);
+    fabric.addEvent("L20", 60, 900, "reduced_rate, rate_factor: 0.05, direction: both");
+
+    assertThat(fabric.analyzeRun(180, 1))
+        .as("changes that name the cable")
+        .containsAnyOf("alarm L20 raised", "suspected_fault L20 raised");
   }
 }
