@@ -69,13 +69,11 @@ final class AlarmLog {
       List<AlarmChange> changes,
       long publishedMs,
       Predicate<String> isConfirmed) {
-    mutedAlarmByLink
-        .values()
-        .removeIf(muted -> muted.awaitsDetector() != null && window.endMs() >= muted.untilMs());
+    mutedAlarmByLink.values().removeIf(muted -> muted.hasExpiredUnconfirmed(window.endMs()));
     List<AlarmChange> allChanges = new ArrayList<>();
     for (AlarmChange change : changes) {
       MutedAlarm muted = mutedAlarmByLink.get(change.link());
-      if (muted == null || muted.awaitsDetector() == null) {
+      if (muted == null || !muted.awaitsDetector()) {
         mutedAlarmByLink.remove(change.link());
       } else if (change.reason() == null) {
         mutedAlarmByLink.put(change.link(), muted.confirmRename());
@@ -95,17 +93,17 @@ final class AlarmLog {
   }
 
   /** A former id keeps its mute until the detector ends its alarm, since the id may return. */
-  void renameMutes(Renames renames) {
+  void renameMutes(Renames renames, long fromMs) {
     List<MutedAlarm> mutes = getMutedAlarms();
     mutedAlarmByLink
         .values()
         .removeIf(
             muted ->
-                muted.awaitsDetector() != null
+                muted.awaitsDetector()
                     && !renames.mapLink(muted.alarm().link()).equals(muted.alarm().link()));
     for (MutedAlarm muted : mutes) {
       String link = renames.mapLink(muted.alarm().link());
-      mutedAlarmByLink.putIfAbsent(link, muted.renameLink(link));
+      mutedAlarmByLink.putIfAbsent(link, muted.renameLink(link, fromMs));
     }
   }
 

@@ -632,7 +632,8 @@ public final class ClusterState {
   }
 
   private void applyRenames() {
-    maintenance.applyRenames(getNextWindowStartMs(), alarms::renameMutes);
+    long startMs = getNextWindowStartMs();
+    maintenance.applyRenames(startMs, renames -> alarms.renameMutes(renames, startMs));
   }
 
   private boolean setTopology(Command.SetTopology change, Renames renames) {

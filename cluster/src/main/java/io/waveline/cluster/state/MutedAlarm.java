@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param alarm the {@code raised} event
  * @param untilMs the first complete window that ends at or after this time, and shows the fault,
  *     raises the alarm again
- * @param awaitsDetector true from a rename of the link until the detector has an alarm for the new
- *     id, and otherwise null
+ * @param confirmationDeadlineMs after a rename of the link, the time by which the detector must
+ *     have an alarm for the new id, or else the link has recovered; null once it has one
  */
 public record MutedAlarm(
-    AlarmEvent alarm, String comment, long untilMs, @Nullable Boolean awaitsDetector) {
+    AlarmEvent alarm, String comment, long untilMs, @Nullable Long confirmationDeadlineMs) {
   private static final String CAVEAT =
       "An operator closed an earlier alarm, and the link has not recovered since. The fault shows in this window; the counts are that alarm's.";
 
@@ -27,12 +27,31 @@ public record MutedAlarm(
    * Returns this mute, extended if its last two minutes overlap a time without complete windows.
    */
   MutedAlarm skipUnobservedTime(long startMs, long endMs) {
-    long remainingMs = Math.clamp(untilMs - startMs, 0, OBSERVED_PERIOD_MS);
-    return new MutedAlarm(alarm, comment, Math.max(untilMs, endMs + remainingMs), awaitsDetector);
+    return new MutedAlarm(
+        alarm,
+        comment,
+        extendDeadline(untilMs, startMs, endMs),
+        confirmationDeadlineMs == null
+            ? null
+            : extendDeadline(confirmationDeadlineMs, startMs, endMs));
   }
 
-  MutedAlarm renameLink(String link) {
-    return new MutedAlarm(alarm.withLink(link), comment, untilMs, Boolean.TRUE);
+  private static long extendDeadline(long deadlineMs, long startMs, long endMs) {
+    return Math.max(deadlineMs, endMs + Math.clamp(deadlineMs - startMs, 0, OBSERVED_PERIOD_MS));
+  }
+
+  MutedAlarm renameLink(String link, long fromMs) {
+    return new MutedAlarm(alarm.withLink(link), comment, untilMs, fromMs + OBSERVED_PERIOD_MS);
+  }
+
+  boolean awaitsDetector() {
+    return confirmationDeadlineMs != null;
+  }
+
+  /** Without an alarm for the new id, the detector reports no recovery that would end the mute. */
+  boolean hasExpiredUnconfirmed(long windowEndMs) {
+    return confirmationDeadlineMs != null
+        && (windowEndMs > confirmationDeadlineMs || windowEndMs >= untilMs);
   }
 
   /** Returns this mute after the detector has raised its own alarm for the new id. */

@@ -12,6 +12,7 @@ import io.waveline.window.Maintenance;
 import io.waveline.window.MaintenanceTarget;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.WindowLine;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The state passes through a snapshot after every command. */
 class RenamesTest {
@@ -106,6 +109,22 @@ class RenamesTest {
     assertThat(state.getOpenAlarms()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"COMPLETE, 23, 0", "COMPLETE, 24, 1", "INCOMPLETE, 60, 0"})
+  void muteOfARenamedLinkEndsAfterTwoObservedMinutesWithoutAFault(
+      WindowLine.Status status, int quietWindowCount, int expectedAlarmCount) {
+    applyCommand(new Command.ActivateAnalysis(13));
+    applyCommand(new Command.SupersedeAlarm("a", 1, "replaced", 1, 3_600_000, 1));
+    renameLinks(1, "a", "b");
+    for (int index = 0; index < quietWindowCount; index++) {
+      commitWindow(status);
+    }
+
+    commitWindow(raise("b"));
+
+    assertThat(state.getOpenAlarms()).hasSize(expectedAlarmCount);
+  }
+
   private List<String> listMaintainedLinks() {
     return IntStream.range(0, 7)
         .mapToObj(
@@ -140,8 +159,12 @@ class RenamesTest {
   }
 
   private void commitWindow(AlarmChange... changes) {
+    commitWindow(WindowLine.Status.COMPLETE, changes);
+  }
+
+  private void commitWindow(WindowLine.Status status, AlarmChange... changes) {
     applyCommand(new Command.StartAttempt(state.getNextAttempt(), new byte[0]));
-    applyCommand(createCommit(state.getAttempt(), windowCount++, changes));
+    applyCommand(createCommit(state.getAttempt(), windowCount++, status, changes));
   }
 
   private void applyCommand(Command command) {
