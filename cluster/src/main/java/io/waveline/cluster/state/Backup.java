@@ -165,11 +165,15 @@ public final class Backup {
           files.write(Map.of(hash, blob));
         }
       }
-      missing.removeIf(hash -> entryNames.contains(LOST_BLOB_PREFIX + hash));
+      List<ContentHash> omitted =
+          missing.stream().filter(hash -> entryNames.contains(LOST_BLOB_PREFIX + hash)).toList();
+      omitted.forEach(missing::remove);
       if (!missing.isEmpty()) {
         throw new ZipException(missing.size() + " blobs are missing");
       }
-      disk.writeAtomically(RESTORE_FILE, new Command.Restore(snapshot, nowMs).encode());
+      disk.writeAtomically(
+          RESTORE_FILE,
+          new Command.Restore(snapshot, nowMs, /* expectsFullTables= */ true, omitted).encode());
       return state;
     } catch (ZipException | EOFException failure) {
       throw new InvalidInputException(

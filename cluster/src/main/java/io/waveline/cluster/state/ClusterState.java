@@ -95,6 +95,9 @@ public final class ClusterState {
   /** The time of the latest {@link Command.Restore}, or 0. */
   private long restoreMs;
 
+  /** The blobs that the backup of the latest {@link Command.Restore} lacked. */
+  private SequencedSet<ContentHash> omittedBlobs = new LinkedHashSet<>();
+
   public ClusterState() {
     analysisVersions.setValue(NO_WINDOW, INITIAL_ANALYSIS_VERSION);
   }
@@ -387,6 +390,10 @@ public final class ClusterState {
     return hashes;
   }
 
+  boolean isOmittedByBackup(ContentHash hash) {
+    return omittedBlobs.contains(hash);
+  }
+
   /** Returns whether the blob holds a topology, routes or the last checkpoint. */
   boolean isNeededByNextWindow(ContentHash hash) {
     CommittedWindow lastWindow = getLastWindow();
@@ -516,6 +523,9 @@ public final class ClusterState {
     SnapshotPart.writeParts(parts, writer);
     // An earlier release refuses an unknown part, but ignores further bytes.
     writer.writeVarLong(activatedLogVersion);
+    if (!omittedBlobs.isEmpty()) {
+      writer.writeList(omittedBlobs, ContentHash::writeTo);
+    }
     return new BinaryWriter()
         .writeByte(SNAPSHOT_FORMAT_VERSION)
         .writeBytes(Compression.compress(writer.toByteArray()))
@@ -561,6 +571,9 @@ public final class ClusterState {
       SnapshotPart.restoreParts(parts, reader);
     }
     activatedLogVersion = reader.getRemaining() > 0 ? reader.readVarInt() : 0;
+    omittedBlobs =
+        new LinkedHashSet<>(
+            reader.getRemaining() > 0 ? reader.readList(ContentHash::readFrom) : List.of());
   }
 
   long getWindowStartMs(long windowIndex) {
@@ -706,6 +719,7 @@ public final class ClusterState {
       return false;
     }
     restoreSnapshot(restore.snapshot());
+    omittedBlobs = new LinkedHashSet<>(restore.omittedBlobs());
     if (restore.expectsFullTables()) {
       routes.markRestored(getLogVersion());
     }

@@ -69,10 +69,13 @@ public sealed interface Command {
    *
    * @param expectsFullTables whether full tables replace the backup's routes; false in entries of
    *     earlier releases
+   * @param omittedBlobs the blobs of {@code snapshot} that were lost before the backup
    */
-  record Restore(byte[] snapshot, long timeMs, boolean expectsFullTables) implements Command {
+  record Restore(
+      byte[] snapshot, long timeMs, boolean expectsFullTables, List<ContentHash> omittedBlobs)
+      implements Command {
     public Restore(byte[] snapshot, long timeMs) {
-      this(snapshot, timeMs, /* expectsFullTables= */ true);
+      this(snapshot, timeMs, /* expectsFullTables= */ true, List.of());
     }
   }
 

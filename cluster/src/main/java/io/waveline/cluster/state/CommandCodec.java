@@ -161,12 +161,16 @@ final class CommandCodec {
       // An earlier release reads a barrier, so that it can go on to report the active version.
       case Command.ActivateLog activate ->
           writer.writeByte(ACTIVATE_ANALYSIS).writeVarLong(0).writeVarLong(activate.version());
-      case Command.Restore restore ->
-          writer
-              .writeByte(RESTORE)
-              .writeBytes(restore.snapshot())
-              .writeLong(restore.timeMs())
-              .writeBoolean(restore.expectsFullTables());
+      case Command.Restore restore -> {
+        writer
+            .writeByte(RESTORE)
+            .writeBytes(restore.snapshot())
+            .writeLong(restore.timeMs())
+            .writeBoolean(restore.expectsFullTables());
+        if (!restore.omittedBlobs().isEmpty()) {
+          writer.writeList(restore.omittedBlobs(), ContentHash::writeTo);
+        }
+      }
       case Command.SupersedeAlarm supersede ->
           writer
               .writeByte(SUPERSEDE_ALARM)
@@ -286,7 +290,8 @@ final class CommandCodec {
           new Command.Restore(
               reader.readBytes(),
               reader.readLong(),
-              reader.getRemaining() > 0 && reader.readBoolean());
+              reader.getRemaining() > 0 && reader.readBoolean(),
+              reader.getRemaining() > 0 ? reader.readList(ContentHash::readFrom) : List.of());
       case SUPERSEDE_ALARM ->
           new Command.SupersedeAlarm(
               reader.readString(),

@@ -31,6 +31,7 @@ public final class StateLog {
     this.state = state;
     fenceLimiter = new FenceLimiter(loop, state);
     blobs.setRetainedBlobs(state::getRetainedBlobs);
+    blobs.setOmittedBlobs(state::isOmittedByBackup);
   }
 
   public ClusterState getState() {

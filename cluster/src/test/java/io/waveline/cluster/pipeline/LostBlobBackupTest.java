@@ -14,6 +14,8 @@ import io.waveline.consensus.ControlLog;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -34,30 +36,24 @@ class LostBlobBackupTest {
 
   @Test
   void backupOmitsALostVerdict() throws IOException {
-    ClusterState state = cluster.getAnalyzer(0).getState();
-    ContentHash verdictHash = state.getRecentWindow(getWindowStartMs(0)).verdictHash();
-    cluster.getMachine(0).kill();
-    cluster.getMachine(0).getDisk().corrupt("blobs/" + verdictHash);
-    cluster.startNode(0);
-    cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
-    Analyzer analyzer = cluster.getAnalyzer(0);
-    ByteArrayOutputStream archive = new ByteArrayOutputStream();
+    restoreWithoutFirstVerdict();
 
-    Backup.writeArchive(
-        analyzer.getState().encodeSnapshot(),
-        hash ->
-            TestBackups.findBlob(cluster, analyzer, hash)
-                .orElseThrow(() -> new Backup.LostBlobException(hash)),
-        archive);
-
-    TestBackups.restoreDisk(cluster, 0, archive.toByteArray());
-    cluster.startNode(0);
-    cluster.getAnalyzer(0).getControlLog().requestFounding(ControlLog.NO_TIMEOUT);
-    cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
     TestSender sender = cluster.startSender();
     sender.sendWindows(WINDOW_COUNT, WINDOW_COUNT + 1);
     cluster.waitUntil(sender::isResolved);
     cluster.assertOfflineDigests(0, WINDOW_COUNT + 1);
+  }
+
+  @Test
+  void verificationReportsOnlyTheDamageAfterARestore() throws IOException {
+    restoreWithoutFirstVerdict();
+    cluster.simulation.runFor(10_000);
+    assertThat(verifyDisk()).isEmpty();
+
+    ClusterState state = cluster.getAnalyzer(0).getState();
+    String path = "blobs/" + state.getRecentWindow(getWindowStartMs(1)).verdictHash();
+    cluster.getMachine(0).getDisk().corrupt(path);
+    assertThat(verifyDisk()).get().asString().startsWith(path);
   }
 
   @Test
@@ -97,5 +93,36 @@ class LostBlobBackupTest {
               () -> Backup.writeArchive(state.encodeSnapshot(), blobs, new ByteArrayOutputStream()))
           .hasMessageContaining(lostHash.toString());
     }
+  }
+
+  private Optional<String> verifyDisk() {
+    AtomicBoolean isFinished = new AtomicBoolean();
+    Analyzer analyzer = cluster.getAnalyzer(0);
+    analyzer.getControlLog().verifyCopies(() -> isFinished.set(true));
+    cluster.waitUntil(() -> isFinished.get() && analyzer.isReady());
+    return analyzer.getControlLog().findUnrepairedDamage();
+  }
+
+  private void restoreWithoutFirstVerdict() throws IOException {
+    ClusterState state = cluster.getAnalyzer(0).getState();
+    ContentHash verdictHash = state.getRecentWindow(getWindowStartMs(0)).verdictHash();
+    cluster.getMachine(0).kill();
+    cluster.getMachine(0).getDisk().corrupt("blobs/" + verdictHash);
+    cluster.startNode(0);
+    cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
+    Analyzer analyzer = cluster.getAnalyzer(0);
+    ByteArrayOutputStream archive = new ByteArrayOutputStream();
+
+    Backup.writeArchive(
+        analyzer.getState().encodeSnapshot(),
+        hash ->
+            TestBackups.findBlob(cluster, analyzer, hash)
+                .orElseThrow(() -> new Backup.LostBlobException(hash)),
+        archive);
+
+    TestBackups.restoreDisk(cluster, 0, archive.toByteArray());
+    cluster.startNode(0);
+    cluster.getAnalyzer(0).getControlLog().requestFounding(ControlLog.NO_TIMEOUT);
+    cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
   }
 }

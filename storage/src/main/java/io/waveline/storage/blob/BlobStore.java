@@ -5,6 +5,7 @@ import io.waveline.consensus.Lease;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -40,6 +41,12 @@ public interface BlobStore {
    * polled every few seconds: missing ones are fetched, and all others are deleted.
    */
   void setRetainedBlobs(Supplier<? extends Collection<ContentHash>> retainedBlobs);
+
+  /**
+   * Selects the retained blobs that no node got from the restored backup. Their absence is no
+   * damage to a disk.
+   */
+  void setOmittedBlobs(Predicate<ContentHash> isOmitted);
 
   /**
    * Returns whether this process has, at some time, held every retained blob that the cluster has.

@@ -41,6 +41,7 @@ public final class ReplicatedBlobStore implements BlobStore, CopyStore {
   private final BlobFetcher fetcher;
   private final Set<ContentHash> lostHashes = new HashSet<>();
   private @Nullable Supplier<? extends Collection<ContentHash>> retainedBlobs;
+  private Predicate<ContentHash> isOmitted = _ -> false;
   private Iterator<ContentHash> remainingRepairs = Collections.emptyIterator();
   private Set<ContentHash> previouslyMissing = Set.of();
   private Set<ContentHash> damagedHashes = Set.of();
@@ -124,6 +125,11 @@ public final class ReplicatedBlobStore implements BlobStore, CopyStore {
   }
 
   @Override
+  public void setOmittedBlobs(Predicate<ContentHash> isOmitted) {
+    this.isOmitted = isOmitted;
+  }
+
+  @Override
   public boolean isComplete() {
     return complete;
   }
@@ -156,7 +162,10 @@ public final class ReplicatedBlobStore implements BlobStore, CopyStore {
         onResult -> localBlobs.detectDamagedFiles(retained, onResult),
         onResult -> localFragments.detectDamagedFiles(retained, onResult),
         () -> {
-          retained.removeIf(hash -> !localBlobs.hasEntry(hash) && !lostHashes.contains(hash));
+          retained.removeIf(
+              hash ->
+                  !localBlobs.hasEntry(hash)
+                      && (!lostHashes.contains(hash) || isOmitted.test(hash)));
           retained.removeIf(localBlobs::isValid);
           damagedHashes = retained;
           onFinished.run();
@@ -245,7 +254,7 @@ public final class ReplicatedBlobStore implements BlobStore, CopyStore {
         retained.stream()
             .filter(hash -> !localBlobs.isValid(hash) && !dispersed.contains(hash))
             .toList();
-    complete = missing.isEmpty();
+    complete = missing.stream().allMatch(isOmitted);
     // A fragment may still be on its way, and its replacement would be the whole blob.
     remainingRepairs =
         missing.stream()
@@ -269,7 +278,7 @@ public final class ReplicatedBlobStore implements BlobStore, CopyStore {
       fetcher.fetch(
           hash,
           result -> {
-            if (result.isLost() && lostHashes.add(hash)) {
+            if (result.isLost() && lostHashes.add(hash) && !isOmitted.test(hash)) {
               LOGGER.error(
                   "blobs/{} is missing or corrupt, and no reachable node has a copy", hash);
             }
