@@ -224,7 +224,7 @@ class StaleTemplateTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4294967290, 30", "65535, 1"})
+  @CsvSource({"4294967290, 30", "65535, 1", "2147483640, 30", "65535, 30"})
   void wrapOfTheNumbersIsNoRestart(long sequence, long second) {
     sendIpfix(0, sequence, TEMPLATE, DATA);
     sendIpfix(second, 3, DATA);
@@ -239,6 +239,24 @@ class StaleTemplateTest {
       sendIpfix(30L * flush + 15, 5000 + flush, DATA);
     }
     assertThat(sink.records).hasSize(19);
+  }
+
+  @Test
+  void twoCountersAreRecognizedAlthoughTheirTemplateRepeatsBetweenTheirFlushes() {
+    for (int flush = 0; flush < 10; flush++) {
+      sendIpfix(30L * flush, 900_000 + flush, TEMPLATE, DATA);
+      sendIpfix(30L * flush + 15, 5000 + flush, DATA);
+    }
+    assertThat(sink.records).hasSize(19);
+  }
+
+  /** The lower numbers are a cleared counter's, or those of a line card with a later boot. */
+  @ParameterizedTest
+  @ValueSource(longs = {9_030_000, 600_000})
+  void lowerNetflow9NumbersAreNoRestartIfTheUptimeExceedsThePause(long uptimeMs) {
+    sendNetflow9(0, 9_000_000, 900_000, concat(buildNetflow9Template(256, FIELDS), DATA));
+    sendNetflow9(30, uptimeMs, 5000, DATA);
+    assertThat(sink.records).hasSize(2);
   }
 
   /** The lost datagram, number 2, has exchanged the addresses of the template. */

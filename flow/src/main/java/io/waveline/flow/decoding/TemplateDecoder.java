@@ -101,11 +101,7 @@ final class TemplateDecoder {
     int templateId = findFirstTemplateId(data, body, datagram.offset + length);
     hasExporterRestarted =
         sessions.positions.detectRestart(
-            streamKey,
-            templateId,
-            sequence,
-            exportTimeMs / 1000,
-            isIpfix ? 0 : Integer.toUnsignedLong(headerUptimeMs));
+            streamKey, templateId, sequence, exportTimeMs / 1000, getUptimeMs());
     Session session = stream == null ? findIpfixSession() : findNetflow9Session(stream);
     transaction.begin(sessionKey, session, exportTimeMs, sequence, datagram.captureTimeUs);
     writer.start(
@@ -146,6 +142,10 @@ final class TemplateDecoder {
       increment = stream.setNumbering.getIncrement(setCount);
     }
     return writer.finish(payloadHash, increment, undecodedBytes);
+  }
+
+  private long getUptimeMs() {
+    return isIpfix ? 0 : Integer.toUnsignedLong(headerUptimeMs);
   }
 
   /** Returns the id of the first data set, or 0. {@link #readSets} refuses invalid lengths. */
@@ -242,7 +242,8 @@ final class TemplateDecoder {
       throws MalformedDatagramException {
     long key = TemplateValidity.computeKey(streamKey, template);
     if (isFirstAttempt) {
-      sessions.validity.restarts.recordData(key, sequence, dataSet.exportTimeMs / 1000);
+      sessions.validity.restarts.recordData(
+          key, sequence, dataSet.exportTimeMs / 1000, getUptimeMs());
     }
     State state = sessions.validity.getState(key);
     if (state == State.STALE
