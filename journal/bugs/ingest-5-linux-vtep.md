@@ -14,10 +14,20 @@
 **Cause,** from reading. The kernel selects the uplink for the outer packet, but the tracer hashes the inner five-tuple. `TopologyBuilder.validateOverlay` requires `opaque` only of switches without a VTEP.
 A transit switch with a `vtep_address`, such as a border leaf, probably has the same fault.
 
-**Fix.** `UsableHashes` treats the hash of a Linux VTEP as opaque. It does the same for any VTEP on a shortest path from another switch to a VTEP.
+**Fix.** `UsableHashes` treats the hash of a Linux VTEP as opaque. It does the same for any VTEP on a shortest path between two other VTEPs.
 Reported egress interfaces still give the uplink.
 
 **Test.** `LinuxMultipathTest.tracesAllUplinksOfAVtep` and `BundledTracingTest.usesTheStatedHashOfAVtepOnlyIfNoTunnelCrossesIt`. The reproduction
 with a kernel was not repeated.
 
 **Cost.** A border leaf's hash is not used for its own hosts' flows either.
+
+## refeed-3
+
+**Found** by an independent model testing this fix. One rack switch without one of its uplinks made every VTEP's hash opaque, and a link with 10% loss got no alarm.
+
+**Cause.** A VTEP counted as a transit switch if any neighbor was farther from the target. From that rack, the unconnected plane is farther than all other racks.
+
+**Fix.** Only shortest paths between two VTEPs with hosts count, since no traced flow enters or leaves a tunnel elsewhere.
+
+**Test.** `BundledTracingTest.usesTheStatedHashOfAVtepAlthoughAnotherRackLacksAnUplink`.

@@ -189,6 +189,42 @@ final class BundledTracingTest {
         .containsExactly(1, 1, 1, 2, 1);
   }
 
+  /** From t3, the spine s2 is farther than t1 and t2, but no tunnel begins at s2. */
+  @Test
+  void usesTheStatedHashOfAVtepAlthoughAnotherRackLacksAnUplink() {
+    Topology underlay =
+        BundledTopologyTest.parseTopology(
+            """
+            name,role,region,address,ecmp_hash,ecmp_seed,sampling_mode,sampling_interval
+            t1,tor,east,,murmur3,1,,
+            t2,tor,east,,murmur3,2,,
+            t3,tor,east,,murmur3,3,,
+            s1,spine,east,,opaque,,,
+            s2,spine,east,,opaque,,,
+            h1,host,east,10.0.0.1,,,,
+            h2,host,east,10.0.1.1,,,,
+            h3,host,east,10.0.2.1,,,,
+            """,
+            """
+            id,a_device,a_ifindex,b_device,b_ifindex,speed_gbps
+            H1,h1,1,t1,1,25
+            H2,h2,1,t2,1,25
+            H3,h3,1,t3,1,25
+            U1,t1,2,s1,1,100
+            U2,t1,3,s2,1,100
+            U3,t2,2,s1,2,100
+            U4,t2,3,s2,2,100
+            U5,t3,2,s1,3,100
+            """);
+    Topology overlay =
+        createOverlay(underlay, Map.of("t1", "10.9.0.1", "t2", "10.9.0.2", "t3", "10.9.0.3"));
+    FlowKey key = new FlowKey(IpAddress.parse("10.0.0.1"), IpAddress.parse("10.0.1.1"), 1, 2, 6);
+
+    assertThat(createTracer(overlay).traceFlow(key, 0, 0).hops())
+        .extracting(hop -> hop.directedLinks().length)
+        .containsExactly(1, 1, 1, 1);
+  }
+
   private static Topology createOverlay(Topology underlay, Map<String, String> vtepsBySwitch) {
     TopologyBuilder builder = new TopologyBuilder();
     for (int index = 0; index < underlay.getDeviceCount(); index++) {

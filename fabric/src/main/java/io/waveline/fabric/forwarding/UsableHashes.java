@@ -18,13 +18,13 @@ final class UsableHashes {
 
   /** Returns each switch's stated hash, or {@link EcmpHash#OPAQUE} if that is of no use. */
   static EcmpHash[] listHashes(Topology topology) {
-    BitSet transitVteps = findTransitVteps(topology);
+    BitSet transitSwitches = findTransitSwitches(topology);
     EcmpHash[] hashes = new EcmpHash[topology.getSwitchCount()];
     for (int index = 0; index < hashes.length; index++) {
       Device device = topology.getDevice(index);
       // Linux routes the packet after it has encapsulated it.
       boolean hashesOuterHeader =
-          transitVteps.get(index)
+          transitSwitches.get(index)
               || (device.getVtepAddress() != null && device.ecmpHash().isLinux());
       // The ECMP hash does not select the neighbor within a multi-chassis LAG.
       hashes[index] =
@@ -35,41 +35,66 @@ final class UsableHashes {
     return hashes;
   }
 
-  /** Returns the VTEPs on a shortest path from another switch to a VTEP, such as border leaves. */
-  private static BitSet findTransitVteps(Topology topology) {
-    BitSet transitVteps = new BitSet();
+  /**
+   * Returns the switches on a shortest path between two tunnel endpoints, such as border leaves.
+   */
+  private static BitSet findTransitSwitches(Topology topology) {
+    BitSet transitSwitches = new BitSet();
     if (!topology.hasVteps()) {
-      return transitVteps;
+      return transitSwitches;
     }
     int[][] neighbors = new int[topology.getSwitchCount()][];
     Arrays.setAll(neighbors, device -> listNeighbors(topology, device));
+    BitSet endpoints = findTunnelEndpoints(topology);
     // Switches with the same neighbors, such as the racks of a pod, have the same distances.
     Set<List<Integer>> searchedNeighbors = new HashSet<>();
-    for (int target = 0; target < neighbors.length; target++) {
-      if (topology.getDevice(target).getVtepAddress() != null
-          && searchedNeighbors.add(Arrays.stream(neighbors[target]).boxed().toList())) {
-        int[] distances = computeDistances(neighbors, target);
-        for (int device = 0; device < neighbors.length; device++) {
-          if (distances[device] > 0
-              && isTransitVtep(topology, device, neighbors[device], distances)) {
-            transitVteps.set(device);
-          }
+    endpoints.stream()
+        .filter(target -> searchedNeighbors.add(Arrays.stream(neighbors[target]).boxed().toList()))
+        .forEach(
+            target ->
+                transitSwitches.or(
+                    findTransitSwitchesToTarget(topology, neighbors, endpoints, target)));
+    return transitSwitches;
+  }
+
+  /** Returns the VTEPs with hosts. No traced flow enters or leaves a tunnel elsewhere. */
+  private static BitSet findTunnelEndpoints(Topology topology) {
+    BitSet endpoints = new BitSet();
+    for (int device = 0; device < topology.getSwitchCount(); device++) {
+      if (topology.getDevice(device).getVtepAddress() != null
+          && topology.listLinks(device).anyMatch(topology::isHostLink)) {
+        endpoints.set(device);
+      }
+    }
+    return endpoints;
+  }
+
+  /** Returns the switches that forward another endpoint's tunnel to {@code target}. */
+  private static BitSet findTransitSwitchesToTarget(
+      Topology topology, int[][] neighbors, BitSet endpoints, int target) {
+    int[] distances = new int[neighbors.length];
+    int[] order = searchBreadthFirst(neighbors, target, distances);
+    BitSet transitSwitches = new BitSet();
+    for (int index = order.length - 1; index > 0; index--) {
+      int device = order[index];
+      if (!transitSwitches.get(device) && !endpoints.get(device)) {
+        continue;
+      }
+      for (int next : neighbors[device]) {
+        if (distances[next] < distances[device]
+            && !hasSameVtep(topology, next, target)
+            && (transitSwitches.get(device) || !hasSameVtep(topology, next, device))) {
+          transitSwitches.set(next);
         }
       }
     }
-    return transitVteps;
+    return transitSwitches;
   }
 
   /** The two switches of an MLAG pair share their VTEP, and send each other no tunnel traffic. */
-  private static boolean isTransitVtep(
-      Topology topology, int device, int[] neighbors, int[] distances) {
-    var address = topology.getDevice(device).getVtepAddress();
-    return address != null
-        && Arrays.stream(neighbors)
-            .filter(neighbor -> distances[neighbor] > distances[device])
-            .anyMatch(
-                neighbor ->
-                    !Objects.equals(address, topology.getDevice(neighbor).getVtepAddress()));
+  private static boolean hasSameVtep(Topology topology, int first, int second) {
+    return Objects.equals(
+        topology.getDevice(first).getVtepAddress(), topology.getDevice(second).getVtepAddress());
   }
 
   private static int[] listNeighbors(Topology topology, int device) {
@@ -82,13 +107,14 @@ final class UsableHashes {
         .toArray();
   }
 
-  private static int[] computeDistances(int[][] neighbors, int target) {
-    int[] distances = new int[neighbors.length];
+  /** Fills {@code distances}, and returns the reachable switches in order of distance. */
+  private static int[] searchBreadthFirst(int[][] neighbors, int target, int[] distances) {
     Arrays.fill(distances, UNREACHABLE);
     distances[target] = 0;
     int[] queue = new int[neighbors.length];
     queue[0] = target;
-    for (int head = 0, queueLength = 1; head < queueLength; head++) {
+    int queueLength = 1;
+    for (int head = 0; head < queueLength; head++) {
       for (int neighbor : neighbors[queue[head]]) {
         if (distances[neighbor] == UNREACHABLE) {
           distances[neighbor] = distances[queue[head]] + 1;
@@ -96,6 +122,6 @@ final class UsableHashes {
         }
       }
     }
-    return distances;
+    return Arrays.copyOf(queue, queueLength);
   }
 }
