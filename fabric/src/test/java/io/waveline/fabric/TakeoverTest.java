@@ -120,26 +120,25 @@ final class TakeoverTest {
     assertThat(isUnknownAt(13_000)).isEqualTo(changeMs > 10_000);
   }
 
-  /** A resumed run leaves t1 unknown. The plain tables of all switches then replace its routes. */
+  /** Resumed runs leave t1 unknown. Tables that are declared as such then replace its routes. */
   @Test
-  void plainLinesAfterARestoreAreTablesOnlyIfTheyBeginWithEverySwitch() throws IOException {
+  void plainLinesAfterARestoreAreTablesOnlyIfTheWriterDeclaresIt() throws IOException {
     takeOver(false, formatSnapshot(1_000), 10_000);
     history.markRestored();
 
-    takeOverAfterRestore(formatRoute(12_000, "0.0.0.0/0", 11), 13_000);
+    takeOverAfterRestore(false, formatRoute(12_000, "0.0.0.0/0", 11), 13_000);
     assertThat(isUnknownAt(13_000)).as("t1 is unknown after its change").isTrue();
 
-    String tables =
-        new RouteValidator(topology)
-            .listSwitches("").stream()
-                .map(name -> formatRoute(14_000, "0.0.0.0/0", 12).replace("t1", name))
-                .collect(Collectors.joining());
-    takeOverAfterRestore(tables, 15_000);
+    takeOverAfterRestore(false, formatRouteOfEverySwitch(14_000, "10.0.2.1/32"), 15_000);
+    assertThat(isUnknownAt(15_000)).as("t1 is unknown after a change of every switch").isTrue();
+
+    String tables = formatRouteOfEverySwitch(16_000, "0.0.0.0/0");
+    takeOverAfterRestore(true, tables, 17_000);
 
     RoutingHistory expected = new RoutingHistory();
-    expected.apply(parseLines(tables, 15_000));
-    assertThat(getView(15_000, 15_000).getDigest())
-        .isEqualTo(expected.getView(topology, 15_000, 15_000).getDigest());
+    expected.apply(parseLines(tables, 17_000));
+    assertThat(getView(17_000, 17_000).getDigest())
+        .isEqualTo(expected.getView(topology, 17_000, 17_000).getDigest());
   }
 
   @Test
@@ -204,20 +203,26 @@ final class TakeoverTest {
     return feed;
   }
 
-  private void takeOverAfterRestore(String lines, long watermarkMs) throws IOException {
-    CompactedFeed feed = new CompactedFeed(/* replacesTables= */ false);
+  private String formatRouteOfEverySwitch(long timeMs, String prefix) {
+    return new RouteValidator(topology)
+        .listSwitches("").stream()
+            .map(name -> formatRoute(timeMs, prefix, 12).replace("t1", name))
+            .collect(Collectors.joining());
+  }
+
+  private void takeOverAfterRestore(boolean replacesTables, String lines, long watermarkMs)
+      throws IOException {
+    CompactedFeed feed = new CompactedFeed(replacesTables);
     feed.addBatch(parseLines(lines, watermarkMs));
     feed.recordPredecessor();
     feed.recordAbsentWriter(history.getWatermarkMs());
+    assertThat(feed.lacksTables()).as("the writer warns").isEqualTo(!replacesTables);
     commitBatch(feed.createTakeover(history.getWatermarkMs()));
   }
 
   private void commitBatch(RouteBatch batch) {
     RouteValidator validator = new RouteValidator(topology);
-    history.apply(
-        RouteBatch.decode(batch.encode())
-            .expandRegions(validator::listSwitches)
-            .resolveInitialRoutes(validator.listSwitches("")));
+    history.apply(RouteBatch.decode(batch.encode()).expandRegions(validator::listSwitches));
   }
 
   private boolean isUnknownAt(long timeMs) {

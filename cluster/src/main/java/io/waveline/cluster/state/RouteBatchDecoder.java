@@ -146,11 +146,7 @@ final class RouteBatchDecoder {
           needsSwitches =
               batch.listMarks().stream()
                   .map(RouteUpdate::kind)
-                  .anyMatch(
-                      kind ->
-                          kind.isFeedWide()
-                              || kind == RouteUpdate.Kind.RESET_REGION
-                              || kind == RouteUpdate.Kind.INITIAL_ROUTES);
+                  .anyMatch(kind -> kind.isFeedWide() || kind == RouteUpdate.Kind.RESET_REGION);
           return () -> compareNextTopology(batch);
         });
   }
@@ -295,10 +291,7 @@ final class RouteBatchDecoder {
   }
 
   private Decoded encodeBatch(RouteBatch submitted, List<String> unknownNames) {
-    RouteBatch expanded =
-        submitted
-            .expandMarks(this::listSwitches)
-            .resolveInitialRoutes(listWriterSwitches(_ -> true));
+    RouteBatch expanded = submitted.expandMarks(this::listSwitches);
     if (needsSwitches && !supportsAwaitedTables) {
       expanded = expanded.filterUpdates(update -> update.kind() != RouteUpdate.Kind.AWAIT_TABLE);
     }

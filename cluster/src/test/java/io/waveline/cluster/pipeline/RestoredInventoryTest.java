@@ -49,7 +49,10 @@ final class RestoredInventoryTest {
     routes.add(new RouteUpdate(TABLE_TIME_MS, "spine", Prefix.parse("10.0.0.0/8"), new int[] {65}));
     RouteBatch tables = RouteBatch.of(routes, TABLE_TIME_MS);
 
-    cluster.startSender("feed", 0, 0).sender.addRoutes(tables);
+    Sender feed = cluster.startSender("feed", 0, 0).sender;
+    feed.setRouteOptions(
+        new RouteFeedOptions(List.of(), RouteFeedOptions.Timing.LIVE, /* replacesTables= */ true));
+    feed.addRoutes(tables);
     waitUntilTablesAreCommitted();
 
     Topology present = TestFabric.buildTopology(TestFabric.RACK_COUNT + 1);

@@ -71,9 +71,6 @@ public final class CompactedFeed {
   /** The watermark of the latest {@link #recordAbsentWriter}. */
   private long absentWriterMs = Long.MIN_VALUE;
 
-  /** The devices with routes in the first batch. */
-  private Set<String> initialDevices = Set.of();
-
   private long recentUpdateCount;
 
   /** The earliest time in the first batch. The input has no change before it. */
@@ -98,7 +95,6 @@ public final class CompactedFeed {
   /** Records the next batch of the input, and returns what the active writer sends for it. */
   public RouteBatch addBatch(RouteBatch input) {
     if (startMs == NOT_STARTED) {
-      initialDevices = Set.copyOf(input.getDeviceNames());
       startMs = Math.min(input.findEarliestTimeMs(), input.getWatermarkMs());
       isContinuation = input.getUpdateCount() == 0;
     }
@@ -156,6 +152,17 @@ public final class CompactedFeed {
   public void recordAbsentWriter(long committedMs) {
     absentWriterMs = committedMs;
     followsRestoreGap |= hasPredecessor && beginsAfter(committedMs);
+  }
+
+  /**
+   * Returns whether the input so far has no table at all, or only the changes of some device. It
+   * then cannot replace the routes of a restored cluster.
+   */
+  public boolean lacksTables() {
+    return tableTimesMs.isEmpty()
+        ? deviceMarkTimesMs.isEmpty() && regionMarkTimesMs.isEmpty()
+        : !beginsWithPlainTables()
+            && !deviceMarkTimesMs.keySet().containsAll(tableTimesMs.keySet());
   }
 
   /** Frees the batches that a cluster with the watermark {@code committedMs} has no use for. */
@@ -319,14 +326,15 @@ public final class CompactedFeed {
   }
 
   /** The first plain lines of a device may be changes if the input has snapshots or is resumed. */
+  private boolean beginsWithPlainTables() {
+    return !hasSnapshots && !isContinuation && !hasPredecessor;
+  }
+
   private void addSweeps(Map<String, Long> timesMs, Consumer<RouteUpdate> output) {
     timesMs.forEach(
         (name, timeMs) -> {
-          boolean mayBeTable = !hasSnapshots && !isContinuation;
-          if (mayBeTable && !hasPredecessor) {
+          if (beginsWithPlainTables()) {
             output.accept(RouteUpdate.createMark(Kind.SWEEP, timeMs, name));
-          } else if (mayBeTable && initialDevices.contains(name)) {
-            output.accept(RouteUpdate.createMark(Kind.INITIAL_ROUTES, timeMs, name));
           } else if (!(hasSnapshots && isContinuation) && !beginsWithMark(name)) {
             output.accept(RouteUpdate.createMark(Kind.FIRST_ROUTES, timeMs, name));
           }

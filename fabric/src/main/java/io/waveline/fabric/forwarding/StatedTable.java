@@ -105,7 +105,7 @@ final class StatedTable {
           markUnknown(AWAITED_TIME_MS);
         }
       }
-      case FIRST_ROUTES, INITIAL_ROUTES -> {}
+      case FIRST_ROUTES -> {}
       case SWEEP -> {
         unknownTimeMs = unknownTimeMs == AWAITED_TIME_MS ? NO_TIME : unknownTimeMs;
         removeEntries(entry -> entry.statedTimeMs() == STALE_TIME_MS, timeMs, changes);

@@ -6,7 +6,6 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.Compression;
 import io.waveline.fabric.routes.RouteUpdate.Kind;
 import java.util.AbstractList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +14,6 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Route updates in any order, and the assertion that none is missing up to the watermark. The
@@ -242,32 +240,6 @@ public final class RouteBatch {
       }
     }
     return new RouteBatch(expanded, watermarkMs);
-  }
-
-  /**
-   * Replaces the {@link Kind#INITIAL_ROUTES} marks with {@link Kind#SWEEP} if each of several
-   * {@code writerSwitches} has one, and otherwise with {@link Kind#FIRST_ROUTES}.
-   */
-  public RouteBatch resolveInitialRoutes(Collection<String> writerSwitches) {
-    Set<String> names =
-        listMarks().stream()
-            .filter(mark -> mark.kind() == Kind.INITIAL_ROUTES)
-            .map(RouteUpdate::deviceName)
-            .collect(Collectors.toSet());
-    if (names.isEmpty()) {
-      return this;
-    }
-    // Any change names all switches of a writer that has only one.
-    Kind kind =
-        names.size() > 1 && names.containsAll(writerSwitches) ? Kind.SWEEP : Kind.FIRST_ROUTES;
-    RouteColumns resolved = new RouteColumns();
-    for (RouteUpdate update : getUpdates()) {
-      resolved.add(
-          update.kind() == Kind.INITIAL_ROUTES
-              ? RouteUpdate.createMark(kind, update.timeMs(), update.deviceName())
-              : update);
-    }
-    return new RouteBatch(resolved, watermarkMs);
   }
 
   /** Replaces every time after {@code limitMs} with {@code timeMs}. */

@@ -57,11 +57,6 @@ public record RouteUpdate(
      */
     FIRST_ROUTES,
     /**
-     * A {@link #FIRST_ROUTES} of the first batch of an input. Admission replaces these marks with
-     * {@link #SWEEP} if every switch of the writer has one, since only full tables name them all.
-     */
-    INITIAL_ROUTES,
-    /**
      * If the device has had no route at all or since a {@link #RESET}, it stays unknown until its
      * next snapshot or sweep. Changes do not show which prefixes it has gained meanwhile.
      */
@@ -76,7 +71,7 @@ public record RouteUpdate(
 
     /** Returns whether this mark follows the first plain lines of a device in a writer's input. */
     public boolean endsFirstRoutes() {
-      return this == SWEEP || this == FIRST_ROUTES || this == INITIAL_ROUTES;
+      return this == SWEEP || this == FIRST_ROUTES;
     }
 
     /** Such marks are replaced with those of switches before a batch is logged or applied. */

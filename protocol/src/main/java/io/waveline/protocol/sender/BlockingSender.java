@@ -72,7 +72,7 @@ public final class BlockingSender implements AutoCloseable {
   }
 
   public void setRouteTiming(RouteFeedOptions.Timing timing) {
-    loop.execute(() -> sender.setRouteOptions(new RouteFeedOptions(List.of(), timing)));
+    loop.execute(() -> sender.setRouteOptions(RouteFeedOptions.createForDataset(timing)));
   }
 
   /** Queues routes for the next {@link #advanceWatermark}. */

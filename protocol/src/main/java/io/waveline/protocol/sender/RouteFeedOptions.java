@@ -7,12 +7,23 @@ import java.util.List;
  *
  * @param regions the regions for which the watermarks hold; empty for the whole fabric
  * @param replacesTables whether the first routes of each device count as a snapshot
+ * @param isDataset whether the input is a dataset, which begins with whole tables by definition
  */
-public record RouteFeedOptions(List<String> regions, Timing timing, boolean replacesTables) {
+public record RouteFeedOptions(
+    List<String> regions, Timing timing, boolean replacesTables, boolean isDataset) {
   public static final RouteFeedOptions DEFAULT = new RouteFeedOptions(List.of(), Timing.LIVE);
 
   public RouteFeedOptions(List<String> regions, Timing timing) {
     this(regions, timing, /* replacesTables= */ false);
+  }
+
+  public RouteFeedOptions(List<String> regions, Timing timing, boolean replacesTables) {
+    this(regions, timing, replacesTables, /* isDataset= */ false);
+  }
+
+  static RouteFeedOptions createForDataset(Timing timing) {
+    return new RouteFeedOptions(
+        List.of(), timing, /* replacesTables= */ false, /* isDataset= */ true);
   }
 
   public enum Timing {

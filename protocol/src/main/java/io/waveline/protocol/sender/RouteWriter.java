@@ -19,6 +19,11 @@ final class RouteWriter {
   /** A standby takes over if the writer is this far behind it, or has been silent this long. */
   private static final long TAKEOVER_TIMEOUT_MS = 3_000;
 
+  private static final String MISSING_TABLES_WARNING =
+      "the cluster has routes but no route writer, as after a restore, and this input has not stated"
+          + " whole tables: its plain lines may be changes. Restored routes stay unknown until you send a snapshot of each"
+          + " switch, or restart the feed with its current tables and `routes send --full-tables`";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(RouteWriter.class);
 
   /** {@code batch} must be called once, on any thread, before the next request is created. */
@@ -26,6 +31,7 @@ final class RouteWriter {
 
   private final String writerId;
   private final boolean isLive;
+  private final boolean isDataset;
   private final CompactedFeed feed;
   private long epoch;
 
@@ -49,6 +55,7 @@ final class RouteWriter {
   RouteWriter(String writerId, RouteFeedOptions options) {
     this.writerId = writerId;
     isLive = options.timing() == RouteFeedOptions.Timing.LIVE;
+    isDataset = options.isDataset();
     feed = new CompactedFeed(options.replacesTables());
   }
 
@@ -88,7 +95,7 @@ final class RouteWriter {
     long knownCommittedMs = committedMs;
     long watermarkMs = inputWatermarkMs;
     boolean isLiveStandby = isLive && hasLoggedStandby && !hasInputEnded;
-    boolean followsPredecessor = Boolean.TRUE.equals(hasPredecessor);
+    boolean followsPredecessor = Boolean.TRUE.equals(hasPredecessor) && !isDataset;
     boolean isWriterAbsent = status != null && status.sequence() == 0;
     return new Request(
         stamp,
@@ -106,6 +113,9 @@ final class RouteWriter {
           feed.compactBatches(knownCommittedMs);
           if (stamp.isStatusRequest()) {
             return RouteBatch.of(List.of(), watermarkMs);
+          }
+          if (isWriterAbsent && knownCommittedMs != Long.MIN_VALUE && feed.lacksTables()) {
+            LOGGER.warn(MISSING_TABLES_WARNING);
           }
           return stamp.isTakeover()
               ? feed.createTakeover(knownCommittedMs)

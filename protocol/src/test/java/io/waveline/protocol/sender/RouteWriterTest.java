@@ -18,7 +18,7 @@ final class RouteWriterTest {
           List.of(new RouteUpdate(5_000, "t1", Prefix.parse("0.0.0.0/0"), new int[] {11})), 6_000);
   private static final WriterStatus RESTORED_STATUS = new WriterStatus(3, 0, 2_000);
 
-  private final RouteWriter writer = new RouteWriter("writer", RouteFeedOptions.DEFAULT);
+  private RouteWriter writer = new RouteWriter("writer", RouteFeedOptions.DEFAULT);
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -55,7 +55,17 @@ final class RouteWriterTest {
 
     assertThat(createBatch(List.of()).listMarks())
         .extracting(RouteUpdate::kind)
-        .containsExactly(RouteUpdate.Kind.INITIAL_ROUTES);
+        .containsExactly(RouteUpdate.Kind.FIRST_ROUTES);
+  }
+
+  @Test
+  void datasetReplacesTheRestoredTables() {
+    writer =
+        new RouteWriter(
+            "replay", RouteFeedOptions.createForDataset(RouteFeedOptions.Timing.RECORDED));
+    createBatch(List.of(PLAIN_LINE));
+
+    assertThat(hasSweepAfterRestore()).isTrue();
   }
 
   private boolean hasSweepAfterRestore() {
