@@ -19,6 +19,7 @@ import io.waveline.flow.admission.Admission;
 import io.waveline.flow.encoding.ExportEncoder;
 import io.waveline.flow.encoding.ExportFormat;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -152,6 +153,24 @@ class SampledHeadersTest {
     assertThat(FlowMessage.validate(message.toByteArray(), 0, message.getLength())).isOne();
     assertThat(message.getDropNotifications()).containsExactly(new DropNotification(3, 4, 259));
     assertThat(sink.records).extracting("sampleDetails").containsExactly(ACK);
+  }
+
+  /** No current relay writes a sample gap, so the test changes the reason of a notification. */
+  @Test
+  void readsTheSampleGapOfARelayOfAnalysisVersion12() {
+    byte[] notification = buildSflowStructure(5, encode(4, 1, 0, 3, 0, 5, 1024, 259, 0));
+    String hex =
+        HexFormat.of()
+            .formatHex(decode(buildSflow(notification)).messages.getFirst().toByteArray());
+    String gapHex = "0500000000040000";
+    byte[] bytes = HexFormat.of().parseHex(hex.replace(gapHex + "03010000", gapHex + "ffffffff"));
+    FlowMessage message = new FlowMessage();
+    message.wrap(bytes, 0);
+
+    assertThat(FlowMessage.validate(bytes, 0, bytes.length)).isOne();
+    assertThat(message.getSampleGap()).isEqualTo(new SampleGap(5, 1024));
+    assertThat(message.getDropNotifications()).isEmpty();
+    assertThat(message.getSampleNumbers()).isEmpty();
   }
 
   @Test

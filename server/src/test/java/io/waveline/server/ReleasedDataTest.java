@@ -77,7 +77,7 @@ class ReleasedDataTest {
         restoreBesideTheSpool(configFile);
       }
       cluster.start(0);
-      assertSameResponses(cluster, endMs);
+      assertSameResponses(cluster, endMs, "windows");
 
       Path laterRoutes = directory.resolve("later-routes");
       cluster.send(
@@ -124,11 +124,15 @@ class ReleasedDataTest {
           NodeSettings.load(directory.resolve("node.yaml"), 0), directory.resolve("backup"));
       cluster.start(0);
 
-      assertSameResponses(cluster, readExpectedLines("windows").at("/989/end_ms").asLong());
+      assertSameResponses(
+          cluster,
+          readExpectedLines("windows").at("/989/end_ms").asLong(),
+          "windows?from_ms=0&limit=10000");
     }
   }
 
-  private void assertSameResponses(TestCluster cluster, long endMs) throws Exception {
+  private void assertSameResponses(TestCluster cluster, long endMs, String windowsPath)
+      throws Exception {
     try (Stream<Path> files = Files.list(directory.resolve("expected"))) {
       for (String name : files.map(file -> file.getFileName().toString()).toList()) {
         String path =
@@ -137,7 +141,7 @@ class ReleasedDataTest {
               case "trace" -> TRACE_PATH;
               case "archived-trace" -> TRACE_PATH + "&time_ms=" + ARCHIVED_WINDOW_MS;
               case "archived-alarms" -> "alarms/open?window_ms=" + ARCHIVED_WINDOW_MS;
-              case "windows" -> "windows?from_ms=0&limit=10000";
+              case "windows" -> windowsPath;
               default -> name;
             };
         assertContainsFields(

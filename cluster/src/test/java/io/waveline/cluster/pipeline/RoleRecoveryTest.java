@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which nodes have roles, and what they repeat, when several faults overlap. */
@@ -71,12 +72,17 @@ class RoleRecoveryTest {
     assertThat(cluster.getLocalizerId()).as("localizer").isNotEqualTo(slowId);
   }
 
-  @Test
-  void survivorsWriteOnlyTheLostFragmentsOfOpenWindows() {
-    PipelineCluster cluster = PipelineCluster.startWithCopiesInOneZone(7);
+  /** With {@code acrossZones}, each zone needs two members for fragments after the failure. */
+  @ParameterizedTest
+  @CsvSource({"7, false", "9, true"})
+  void survivorsWriteOnlyTheLostFragmentsOfOpenWindows(int nodeCount, boolean acrossZones) {
+    PipelineCluster cluster =
+        acrossZones
+            ? new PipelineCluster(nodeCount)
+            : PipelineCluster.startWithCopiesInOneZone(nodeCount);
     cluster.erasureCoding = true;
-    IntStream.range(0, 7).forEach(id -> cluster.getMachine(id).kill());
-    IntStream.range(0, 7).forEach(cluster::startNode);
+    IntStream.range(0, nodeCount).forEach(id -> cluster.getMachine(id).kill());
+    IntStream.range(0, nodeCount).forEach(cluster::startNode);
     cluster.simulation.runFor(20_000);
     TestSender sender = cluster.startSender();
     for (int index = 0; index < 10 * RACK_COUNT; index++) {

@@ -11,6 +11,7 @@ import io.waveline.flow.FlowMessage;
 import io.waveline.protocol.Frame.Outcome;
 import io.waveline.runtime.simulation.SimulatedNetwork;
 import io.waveline.runtime.simulation.Simulation;
+import io.waveline.storage.segment.CopyPolicy;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -37,6 +38,19 @@ class SaturatedSiteLinksTest {
 
   /** About 2.5 times what {@link #HIGH_COPY_COUNT} needs without a backlog. */
   private static final long LINK_BYTES_PER_SECOND = 400_000;
+
+  private boolean copiesAcrossZones;
+
+  /** The other tests publish this load with {@code copies_across_zones: false}. */
+  @Test
+  @ExpectedFailure(bug = "copies-fill-site-links", message = "unpublished windows")
+  void publishesABacklogWithTheDefaultCopyPolicy() {
+    copiesAcrossZones = CopyPolicy.DEFAULT.acrossZones();
+
+    for (double dropProbability : new double[] {0.3, 0.1}) {
+      assertBacklogIsPublished(runOutage(1, dropProbability, HIGH_COPY_COUNT, /* isLive= */ false));
+    }
+  }
 
   @Test
   void publishesABacklogOverLinksThatDropATenthOfThePackets() {
@@ -123,7 +137,7 @@ class SaturatedSiteLinksTest {
   }
 
   /** Runs until a minute after the outage. */
-  private static Deployment startBacklog(
+  private Deployment startBacklog(
       long seed, double dropProbability, int copyCount, boolean isLive) {
     PipelineCluster cluster =
         new PipelineCluster(
@@ -132,7 +146,7 @@ class SaturatedSiteLinksTest {
             3,
             256 << 20,
             PipelineCluster.RETENTION,
-            /* copiesAcrossZones= */ false);
+            copiesAcrossZones);
     cluster.commitRoutes(getWindowStartMs(10_000_000));
     SimulatedNetwork network = cluster.simulation.getNetwork();
     network.setSites(IntStream.range(0, 3).mapToObj(SiteCutTest::listHosts).toList(), 35);
@@ -160,8 +174,7 @@ class SaturatedSiteLinksTest {
     return new Deployment(cluster, senders);
   }
 
-  private static Result runOutage(
-      long seed, double dropProbability, int copyCount, boolean isLive) {
+  private Result runOutage(long seed, double dropProbability, int copyCount, boolean isLive) {
     Deployment deployment = startBacklog(seed, dropProbability, copyCount, isLive);
     PipelineCluster cluster = deployment.cluster();
     List<TestSender> senders = deployment.senders();

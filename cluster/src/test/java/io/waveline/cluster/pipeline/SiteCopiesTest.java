@@ -72,7 +72,7 @@ class SiteCopiesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"9, false", "21, false", "21, true"})
+  @CsvSource({"9, false", "9, true", "21, false", "21, true"})
   void keepsMessagesWhenAllDisksAreReplacedInPairsOfOneSite(int nodeCount, boolean acrossZones) {
     PipelineCluster cluster =
         acrossZones
