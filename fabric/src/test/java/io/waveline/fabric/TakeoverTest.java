@@ -3,6 +3,7 @@ package io.waveline.fabric;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.forwarding.CompactedFeed;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.forwarding.RoutingView;
@@ -88,6 +89,21 @@ final class TakeoverTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void standbyResetsUnstatedSwitchesWhereverItsInputBegins(boolean isResumed) throws IOException {
+    takeOverAsStandby(isResumed);
+
+    assertThat(isUnknownAt(13_000)).isTrue();
+  }
+
+  /** The input equals that of a standby that cannot reach t1, for which t1 must be unknown. */
+  @Test
+  @ExpectedFailure(bug = "feeds-4", message = "t1 is unknown")
+  void standbyThatResumesTheSameLogKeepsUnstatedSwitchesKnown() throws IOException {
+    takeOverAsStandby(/* isResumed= */ true);
+
+    assertThat(isUnknownAt(13_000)).as("t1 is unknown").isFalse();
+  }
+
+  private void takeOverAsStandby(boolean isResumed) throws IOException {
     takeOver(false, formatSnapshot(1_000), 10_000);
     CompactedFeed standby = new CompactedFeed(/* replacesTables= */ false);
     if (isResumed) {
@@ -98,8 +114,6 @@ final class TakeoverTest {
 
     RouteBatch takeover = standby.createTakeover(10_000);
     history.apply(takeover.expandRegions(_ -> List.of("t1", "s1")));
-
-    assertThat(isUnknownAt(13_000)).isTrue();
   }
 
   /**

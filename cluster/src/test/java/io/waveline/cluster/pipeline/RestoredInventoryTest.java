@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.cluster.state.Command;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
@@ -45,13 +46,23 @@ final class RestoredInventoryTest {
 
   @Test
   void routeOverACableThatTheBackupLacksIsKeptForTheNextInventory() throws IOException {
+    assertTablesReplaceTheRestoredRoutes(
+        new RouteFeedOptions(List.of(), RouteFeedOptions.Timing.LIVE, /* replacesTables= */ true));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "input-5", message = "routes after the restore")
+  void plainTablesReplaceTheRestoredRoutesWithDefaultOptions() throws IOException {
+    assertTablesReplaceTheRestoredRoutes(RouteFeedOptions.DEFAULT);
+  }
+
+  private void assertTablesReplaceTheRestoredRoutes(RouteFeedOptions options) throws IOException {
     List<RouteUpdate> routes = new ArrayList<>(TestFabric.createRoutes(TABLE_TIME_MS));
     routes.add(new RouteUpdate(TABLE_TIME_MS, "spine", Prefix.parse("10.0.0.0/8"), new int[] {65}));
     RouteBatch tables = RouteBatch.of(routes, TABLE_TIME_MS);
 
     Sender feed = cluster.startSender("feed", 0, 0).sender;
-    feed.setRouteOptions(
-        new RouteFeedOptions(List.of(), RouteFeedOptions.Timing.LIVE, /* replacesTables= */ true));
+    feed.setRouteOptions(options);
     feed.addRoutes(tables);
     waitUntilTablesAreCommitted();
 
@@ -62,6 +73,7 @@ final class RestoredInventoryTest {
             TestBackups.loadRoutes(cluster)
                 .getView(present, TABLE_TIME_MS, TABLE_TIME_MS)
                 .getDigest())
+        .as("routes after the restore")
         .isEqualTo(expected.getView(present, TABLE_TIME_MS, TABLE_TIME_MS).getDigest());
   }
 
