@@ -126,7 +126,10 @@ final class LastSecondLoss {
 
   private static boolean hasSignificantShortfall(double[] volumes, double minVariance) {
     Shortfall sum = computeShortfall(volumes, VolumeForecast.FLAT_PROFILE);
+    // Unlike the traffic's own variance, that of counting is known, so it needs the full score.
+    double countingVariance = sum.expected * (1 + 1.0 / LAST_SECOND);
     return sum.records > MIN_WIDESPREAD_SHARE * sum.expected
+        && sum.records > HiddenLoss.MIN_STANDARD_SCORE * Math.sqrt(countingVariance)
         && sum.records > MIN_WIDESPREAD_SCORE * Math.sqrt(Math.max(sum.variance, minVariance));
   }
 

@@ -25,6 +25,9 @@ final class StreamModel {
    */
   private static final int MAX_BALANCED_GAP_MESSAGES = 24;
 
+  /** The standard errors by which a window's mean gap may exceed that size. */
+  private static final double MAX_GAP_SCORE = 4;
+
   /** Bounds the gaps of a stream whose deliveries say nothing about its rate. */
   private static final double MAX_RECORDS_PER_SECOND = 50_000;
 
@@ -393,14 +396,14 @@ final class StreamModel {
   }
 
   /**
-   * Returns whether the mean gap is small, or that after any one message, as random loss leaves.
+   * Returns whether the mean gap is small. If any one gap is small, as random loss leaves, the mean
+   * may exceed the limit by its sampling error, because such gaps deviate by as much as their mean.
    * The sum is signed, because under a rule that chance has selected some gaps are negative.
    */
   private boolean hasSmallGaps(StreamTally tally, SequenceRule rule) {
-    if (matchCounts[SequenceRule.MESSAGES.code] > 0 && rule == SequenceRule.MESSAGES) {
-      // A window of heavy loss may have only large gaps, but an earlier one had a step of 1.
-      return true;
-    }
+    // A window of heavy loss may have only large gaps, but an earlier one had a step of 1.
+    boolean hasSmallGap =
+        matchCounts[SequenceRule.MESSAGES.code] > 0 && rule == SequenceRule.MESSAGES;
     List<SequenceRun> runs = tally.listRuns(rule);
     double sum = runs.size() == 1 ? measureGap(tally, rule) : 0;
     for (int index = 1; index < runs.size(); index++) {
@@ -408,16 +411,15 @@ final class StreamModel {
       if (runs.get(index).firstSecond() >= runs.get(index - 1).lastSecond()) {
         int gap = runs.get(index).startSequence() - runs.get(index - 1).endSequence();
         int lastUnits = rule == SequenceRule.MESSAGES ? 1 : tally.runs.get(index - 1).lastSize();
-        if (gap >= 0 && gap < MAX_BALANCED_GAP_MESSAGES * lastUnits) {
-          return true;
-        }
+        hasSmallGap |= gap >= 0 && gap < MAX_BALANCED_GAP_MESSAGES * lastUnits;
         sum += gap;
       }
     }
+    int gapCount = Math.max(1, runs.size() - 1);
     return Math.abs(sum)
         < MAX_BALANCED_GAP_MESSAGES
             * tally.estimateUnitsPerMessage(rule)
-            * Math.max(1, runs.size() - 1);
+            * (gapCount + (hasSmallGap ? MAX_GAP_SCORE * Math.sqrt(gapCount) : 0));
   }
 
   /**

@@ -191,6 +191,8 @@ class TrueCoverageTest {
     "NETFLOW9, NUMBERS_COUNT_BYTES, 0, 1, true",
     "IPFIX, TEN_NUMBERS_PER_RECORD, 0, 1, false",
     "IPFIX, TEN_NUMBERS_PER_RECORD, 0, 1, true",
+    "IPFIX, RANDOM_STEPS, 0, 1, false",
+    "NETFLOW9, RANDOM_STEPS, 0, 1, false",
     "NETFLOW9, NUMBERS_OMIT_RECORDS, 0, 1, true"
   })
   void statusIsRightWithAVariantOfTheExporters(
@@ -391,6 +393,39 @@ class TrueCoverageTest {
     assertThat(statuses.subList(FIRST_CHECKED_WINDOW, WINDOW_COUNT))
         .as("statuses without loss")
         .containsOnly(WindowLine.Status.COMPLETE);
+  }
+
+  /** Sixteen agents send 15 samples a second each, with Poisson noise and a sine of 10%. */
+  @Test
+  void windowsAreCompleteIfASmallFabricFluctuates() throws MalformedDatagramException {
+    Random random = new Random(1);
+    StarFabric fabric = new StarFabric(EXPORTER_COUNT);
+    List<WireExporter> exporters =
+        IntStream.range(0, EXPORTER_COUNT)
+            .mapToObj(
+                index -> new WireExporter(Format.SFLOW, index, 4, START_MS - 86_400_000, random))
+            .toList();
+    byte[] checkpoint = {};
+    for (int window = 0; window < 200; window++) {
+      messages.clear();
+      for (int offsetMs = window * WINDOW_MS; offsetMs < (window + 1) * WINDOW_MS; offsetMs += 5) {
+        double probability = 0.075 * (1 + 0.1 * Math.sin(2 * Math.PI * offsetMs / 7_300));
+        for (int index = 0; index < EXPORTER_COUNT; index++) {
+          if (random.nextDouble() < probability) {
+            long timeMs = START_MS + offsetMs;
+            deliverDatagram(exporters.get(index).encodeDatagram(timeMs, 1), index, timeMs, 0);
+          }
+        }
+      }
+      WindowResult result =
+          WindowAnalyzer.analyze(fabric.createContext(window, fabric), checkpoint, messages);
+      checkpoint = result.checkpoint();
+      if (window >= FIRST_CHECKED_WINDOW) {
+        assertThat(result.verdict().window().status())
+            .as("window %d", window)
+            .isEqualTo(WindowLine.Status.COMPLETE);
+      }
+    }
   }
 
   private void assertStatusIsRight(Scenario scenario, Random random)

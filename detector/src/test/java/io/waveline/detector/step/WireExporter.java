@@ -41,6 +41,8 @@ final class WireExporter {
     NUMBERS_COUNT_BYTES,
     TEN_NUMBERS_PER_RECORD,
     TEN_NUMBERS_PER_MESSAGE,
+    /** Each number advances by 1 to 500. */
+    RANDOM_STEPS,
     /** The numbers count records, but omit one in 30% of the messages. */
     NUMBERS_OMIT_RECORDS,
     CONSTANT_SAMPLE_NUMBERS,
@@ -120,6 +122,7 @@ final class WireExporter {
           case NUMBERS_COUNT_BYTES -> 20 + records.length;
           case TEN_NUMBERS_PER_RECORD -> 10 * recordCount;
           case TEN_NUMBERS_PER_MESSAGE -> 10;
+          case RANDOM_STEPS -> random.nextInt(1, 501);
           case NUMBERS_OMIT_RECORDS ->
               recordCount - (recordCount > 1 && random.nextInt(10) < 3 ? 1 : 0);
           default -> format.isSflow() || format == Format.NETFLOW9 ? 1 : recordCount;
