@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 
 /** The addresses from {@code first} to {@code last}, whose longest match is device {@code host}. */
 public record HostRange(IpAddress first, IpAddress last, int host) {
@@ -14,7 +15,16 @@ public record HostRange(IpAddress first, IpAddress last, int host) {
    * Prefix#compareAddresses}.
    */
   public static List<HostRange> listRanges(Topology topology) {
+    return listRanges(topology, Set.of());
+  }
+
+  private static List<HostRange> listRanges(Topology topology, Set<Prefix> dividingPrefixes) {
     List<HostRange> nested = new ArrayList<>();
+    for (Prefix prefix : dividingPrefixes) {
+      nested.add(
+          new HostRange(
+              prefix.address(), prefix.getLastAddress(), topology.findHost(prefix.address())));
+    }
     for (int host = topology.getSwitchCount(); host < topology.getDeviceCount(); host++) {
       for (Prefix prefix : topology.listPrefixes(host)) {
         nested.add(new HostRange(prefix.address(), prefix.getLastAddress(), host));
@@ -61,7 +71,12 @@ public record HostRange(IpAddress first, IpAddress last, int host) {
    * VTEP are grouped by their switches, with multihomed hosts first.
    */
   public static List<HostRange> listInRoutedOrder(Topology topology) {
-    List<HostRange> ranges = listRanges(topology);
+    return listInRoutedOrder(topology, Set.of());
+  }
+
+  /** Also divides the ranges at {@code dividingPrefixes}, which must pass {@link #dividesHost}. */
+  public static List<HostRange> listInRoutedOrder(Topology topology, Set<Prefix> dividingPrefixes) {
+    List<HostRange> ranges = listRanges(topology, dividingPrefixes);
     if (topology.hasVteps()) {
       ranges.sort(
           Comparator.comparing(
@@ -70,6 +85,16 @@ public record HostRange(IpAddress first, IpAddress last, int host) {
               .thenComparingInt(range -> -topology.getAttachmentGroup(range.host)));
     }
     return ranges;
+  }
+
+  /** Returns whether a route to {@code prefix} applies to only a part of a host's prefix. */
+  public static boolean dividesHost(Topology topology, Prefix prefix) {
+    int host = topology.findHost(prefix.address());
+    return host != Topology.NONE
+        && topology.getDevice(topology.getAttachedSwitch(host)).getVtepAddress() == null
+        && topology.listPrefixes(host).stream()
+            .filter(own -> own.contains(prefix.address()))
+            .allMatch(own -> own.length() < prefix.length());
   }
 
   /** Returns the largest prefix that starts at {@code first} and ends within this range. */

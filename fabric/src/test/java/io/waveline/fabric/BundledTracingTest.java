@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.RoutingHistory;
@@ -18,6 +17,8 @@ import io.waveline.fabric.tracing.PathColumns;
 import io.waveline.fabric.tracing.TraceStatus;
 import io.waveline.fabric.tracing.Tracer;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -136,7 +137,6 @@ final class BundledTracingTest {
 
   /** The host dual has 10.8.0.0/24. Its addresses outside the /28 may still take either uplink. */
   @Test
-  @ExpectedFailure(bug = "partial-host-route", message = "uplinks of an address outside the route")
   void appliesARouteToAPartOfAHostsPrefixOnlyToThatPart() {
     Topology topology =
         BundledTopologyTest.parseTopology(
@@ -150,6 +150,62 @@ final class BundledTracingTest {
     assertThat(tracer.traceFlow(key, 0, 0).hops().get(1).directedLinks())
         .as("uplinks of an address outside the route")
         .hasSize(2);
+  }
+
+  /** Each view adds a route within 10.8.0.0/24, which has the prefixes of two hosts. */
+  @Test
+  void followsTheLongestMatchWithinTheHostsPrefixes() {
+    Topology topology =
+        BundledTopologyTest.parseTopology(
+            BundledTopologyTest.DEVICES, BundledTopologyTest.LINKS.replaceAll("D2,.*\\n", ""));
+    for (int seed = 0; seed < 4; seed++) {
+      Random random = new Random(seed);
+      RoutingHistory history = new RoutingHistory();
+      history.apply(
+          RouteBatch.of(
+              new ShortestPathRoutes(topology)
+                  .deriveUpdates(0).stream()
+                      .filter(update -> !update.deviceName().equals("t2"))
+                      .toList(),
+              0));
+      Map<Prefix, Integer> ifindexes = new HashMap<>();
+      for (int timeMs = 1_000; timeMs <= 12_000; timeMs += 1_000) {
+        Prefix prefix =
+            Prefix.containing(
+                IpAddress.parse("10.8.0." + random.nextInt(256)),
+                ifindexes.isEmpty() ? 16 : random.nextInt(24, 33));
+        int ifindex = random.nextInt(49, 51);
+        ifindexes.put(prefix, ifindex);
+        history.apply(
+            RouteBatch.of(
+                List.of(new RouteUpdate(timeMs, "t2", prefix, new int[] {ifindex})), timeMs));
+        assertLongestMatches(
+            topology, new Tracer(history.getView(topology, timeMs, timeMs)), ifindexes, timeMs);
+      }
+    }
+  }
+
+  private static void assertLongestMatches(
+      Topology topology, Tracer tracer, Map<Prefix, Integer> ifindexes, long timeMs) {
+    for (int lastByte = 0; lastByte < 256; lastByte++) {
+      IpAddress address = IpAddress.parse("10.8.0." + lastByte);
+      Prefix match =
+          ifindexes.keySet().stream()
+              .filter(prefix -> prefix.contains(address))
+              .max(Comparator.comparingInt(Prefix::length))
+              .orElseThrow();
+      int expectedLink =
+          topology.findEgressLink(topology.findDevice("t2"), ifindexes.getOrDefault(match, 0));
+      FlowKey key = new FlowKey(IpAddress.parse("fd00:1::9"), address, 1, 2, 6);
+      FlowBatch batch = new FlowBatch();
+      batch.add(key, timeMs, timeMs);
+      tracer.trace(batch);
+
+      assertThat(tracer.traceFlow(key, timeMs, timeMs).hops().get(1).directedLinks())
+          .containsExactly(expectedLink);
+      assertThat(sumByLink(topology, listHops(topology, tracer, batch.getDataPaths())))
+          .containsEntry(topology.getLinkId(expectedLink >> 1), 1.0);
+    }
   }
 
   /** The border leaf hashes the outer header of the tunnel from t1 to t2. */

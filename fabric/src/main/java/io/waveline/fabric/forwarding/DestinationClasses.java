@@ -10,7 +10,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
@@ -24,13 +26,15 @@ public final class DestinationClasses {
 
   private final int firstHost;
   private final AddressIndex hostIndex;
-  private final boolean isPerHost;
   private final boolean isIndexedByHost;
 
   /**
    * See {@link #getLocation}. By host if isIndexedByHost, and otherwise by block of the host index.
    */
   private final long[] locations;
+
+  /** The classes in {@link #locations} whose block has further classes. */
+  private final BitSet dividedClasses = new BitSet();
 
   private final List<IpAddress> firstAddresses = new ArrayList<>();
   private final List<IpAddress> lastAddresses = new ArrayList<>();
@@ -44,18 +48,21 @@ public final class DestinationClasses {
   /** By class: its first and its last switch, or {@link #MANY_SWITCHES} if it has more than two. */
   private final long[] switchPairs;
 
-  /** The classes from start up to end; isPartial if only some hosts of one of them match. */
+  /** The classes from start up to end; isPartial if only some addresses of one of them match. */
   record Range(int start, int end, boolean isPartial) {}
 
-  DestinationClasses(Topology topology, boolean isPerHost) {
+  /**
+   * See {@link HostRange#dividesHost} for {@code dividingPrefixes}, which need {@code isPerHost}.
+   */
+  DestinationClasses(Topology topology, boolean isPerHost, Set<Prefix> dividingPrefixes) {
     firstHost = topology.getSwitchCount();
     hostIndex = topology.getHostIndex();
-    this.isPerHost = isPerHost;
     isIndexedByHost = isPerHost && !topology.hasHostPrefixes();
     locations = new long[isIndexedByHost ? topology.getHostCount() + 1 : hostIndex.getBlockCount()];
     IntArrayList switchClasses = new IntArrayList();
     int group = Topology.NONE;
-    for (HostRange range : HostRange.listInRoutedOrder(topology)) {
+    BitSet locatedIndexes = new BitSet();
+    for (HostRange range : HostRange.listInRoutedOrder(topology, dividingPrefixes)) {
       HostRange routed = range.toRoutedRange(topology);
       IpAddress address = routed.first();
       int attachedSwitch = topology.getAttachedSwitch(range.host());
@@ -72,7 +79,13 @@ public final class DestinationClasses {
         switchOffsets.add(switches.size());
       }
       lastAddresses.set(size() - 1, routed.last());
-      locations[getLocationIndex(range.first())] = (long) (size() - 1) << 32 | attachedSwitch;
+      int locationIndex = getLocationIndex(range.first());
+      if (dividingPrefixes.isEmpty() || !locatedIndexes.get(locationIndex)) {
+        locations[locationIndex] = (long) (size() - 1) << 32 | attachedSwitch;
+        locatedIndexes.set(locationIndex);
+      } else {
+        dividedClasses.set((int) (locations[locationIndex] >>> 32));
+      }
     }
     classesBySwitch = new IndexGroups(topology.getSwitchCount(), switches.toIntArray());
     Arrays.setAll(
@@ -95,7 +108,21 @@ public final class DestinationClasses {
 
   /** Returns the host's class in the high half and its lowest switch in the low half. */
   public long getLocation(IpAddress hostAddress) {
-    return locations[getLocationIndex(hostAddress)];
+    return refineLocation(
+        locations[getLocationIndex(hostAddress)], hostAddress.high(), hostAddress.low());
+  }
+
+  /** Replaces the first class of a divided block with the class of the address. */
+  private long refineLocation(long location, long addressHigh, long addressLow) {
+    int firstClass = (int) (location >>> 32);
+    if (!dividedClasses.get(firstClass)) {
+      return location;
+    }
+    IpAddress address = new IpAddress(addressHigh, addressLow);
+    int endClass =
+        findFirst(
+            firstClass + 1, index -> Prefix.compareAddresses(getFirstAddress(index), address) > 0);
+    return location + ((long) (endClass - 1 - firstClass) << 32);
   }
 
   /**
@@ -107,6 +134,12 @@ public final class DestinationClasses {
     hostIndex.findBlocks(columns.highs, columns.lows, count, hosts);
     for (int row = 0; !isIndexedByHost && row < count; row++) {
       columns.locations[row] = locations[hosts[row]];
+    }
+    if (!dividedClasses.isEmpty()) {
+      for (int row = 0; row < count; row++) {
+        columns.locations[row] =
+            refineLocation(columns.locations[row], columns.highs[row], columns.lows[row]);
+      }
     }
     hostIndex.findDevicesInBlocks(columns.lows, count, hosts, columns.blockWords);
     for (int row = 0; isIndexedByHost && row < count; row++) {
@@ -157,10 +190,8 @@ public final class DestinationClasses {
             index ->
                 Prefix.compareAddresses(getFirstAddress(index), prefix.address()) > 0
                     && !prefix.contains(getFirstAddress(index)));
-    // A route to a part of a host's prefix is applied to all of it.
     boolean isPartial =
-        !isPerHost
-            && start < end
+        start < end
             && !(prefix.contains(getFirstAddress(start))
                 && prefix.contains(getLastAddress(end - 1)));
     return new Range(start, end, isPartial);

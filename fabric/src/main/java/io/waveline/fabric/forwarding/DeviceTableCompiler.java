@@ -53,7 +53,7 @@ final class DeviceTableCompiler {
     openPrefixes.add(new OpenPrefix(classes.size(), GroupTimeline.NO_ROUTE));
   }
 
-  /** Returns null if a prefix divides a destination class, so that finer classes are needed. */
+  /** Returns null if routes differ within a destination class, so that finer classes are needed. */
   @Nullable DeviceTable compileTable(DeviceRoutes routes, Function<Prefix, Range> findRange) {
     Set<NextHops> networkHops = new HashSet<>();
     for (int row = 0, endRow; row < routes.size(); row = endRow) {
@@ -66,13 +66,14 @@ final class DeviceTableCompiler {
       if (skipOwnClasses(range.start(), range.end()) == range.end()) {
         continue;
       }
-      if (range.isPartial()) {
-        return null;
-      }
       coverClassesBefore(range.start());
       GroupTimeline timeline =
           createTimeline(routes, row, endRow).overlay(openPrefixes.getLast().timeline());
-      openPrefixes.add(new OpenPrefix(range.end(), timeline));
+      if (!range.isPartial()) {
+        openPrefixes.add(new OpenPrefix(range.end(), timeline));
+      } else if (!timeline.equals(openPrefixes.getLast().timeline())) {
+        return null;
+      }
     }
     coverClassesBefore(classes.size());
     return runStarts.isEmpty()

@@ -3,6 +3,7 @@ package io.waveline.fabric.forwarding;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.HostRange;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.DestinationClasses.Range;
@@ -10,9 +11,11 @@ import io.waveline.fabric.forwarding.RoutingHistory.RouteSlot;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -76,7 +79,7 @@ final class ViewCompiler {
     lagMembers = new MemberSet[topology.getBundles().size()];
     Arrays.setAll(
         lagMembers, lag -> new MemberSet(topology, topology.getBundles().getMembers(lag)));
-    classes = new DestinationClasses(topology, /* isPerHost= */ false);
+    classes = new DestinationClasses(topology, /* isPerHost= */ false, Set.of());
     flatBuilder = FlatTablesBuilder.createEmpty(topology, usableHashes, classes.size());
   }
 
@@ -87,7 +90,9 @@ final class ViewCompiler {
   RoutingView compileView(long fromMs, long toMs) {
     while (!updateTables(fromMs, toMs)) {
       // Host routes are rare, and a class for each host makes the tables 20 times larger.
-      classes = new DestinationClasses(topology, /* isPerHost= */ true);
+      classes =
+          new DestinationClasses(
+              topology, /* isPerHost= */ true, findDividingPrefixes(fromMs, toMs));
       rangeByPrefix.clear();
       Arrays.setAll(switches, device -> new CompiledSwitch(switches[device].slot));
       maxFlatSizeBytes = 0;
@@ -118,6 +123,18 @@ final class ViewCompiler {
             classes, tables, flatBuilder.build(), hasCrc32Switch, latestFirstRouteMs, lagMembers),
         verifiedSwitches,
         MemberPredictor.NONE);
+  }
+
+  private Set<Prefix> findDividingPrefixes(long fromMs, long toMs) {
+    if (!topology.hasHostPrefixes()) {
+      return Set.of();
+    }
+    return Arrays.stream(switches)
+        .map(compiled -> compiled.slot.routes.sliceRoutes(fromMs, toMs))
+        .flatMap(routes -> Arrays.stream(routes.prefixes, 0, routes.size()))
+        .distinct()
+        .filter(prefix -> HostRange.dividesHost(topology, prefix))
+        .collect(Collectors.toSet());
   }
 
   /** Returns false if a prefix divides a destination class. */
