@@ -206,15 +206,32 @@ final class ActivityModel {
     if (getActivity(epochSecond) == 0) {
       return 1;
     }
+    boolean hasTimer = hasConfirmedTimer();
+    double idleShare = hasTimer ? trend.observedIdleShare() : trend.idleShare();
     double pooled =
-        (idleSampleCount + PRIOR_SAMPLE_COUNT * trend.idleShare())
+        (idleSampleCount + PRIOR_SAMPLE_COUNT * idleShare)
             / (pooledSampleCount + PRIOR_SAMPLE_COUNT);
-    if (sendsContinuously(trend)) {
+    if (hasTimer || sendsContinuously(trend)) {
       return pooled;
     }
     // Pooling leaves out phases that were idle by chance, which matters while samples are few.
     int sampleCount = sampleCounts[Math.floorMod(epochSecond, CYCLE_SECONDS)];
     return Math.min(1, pooled + 0.8 / (sampleCount * sampleCount * sampleCount));
+  }
+
+  /**
+   * Returns whether its flushes have several messages, are evenly spaced, and have begun to repeat
+   * the cycle without exception. Such phases are not active by chance, however few their samples.
+   */
+  private boolean hasConfirmedTimer() {
+    if (!hasPaused || !hasDivisibleSeconds() || idleSampleCount > 0) {
+      return false;
+    }
+    int flushCount = 0;
+    for (short share : activity) {
+      flushCount += share > 0 ? 1 : 0;
+    }
+    return pooledSampleCount > flushCount && flushCount * getIntervalSeconds() == CYCLE_SECONDS;
   }
 
   /**
@@ -248,8 +265,8 @@ final class ActivityModel {
   }
 
   /** Returns the share of seconds without a message, in the phases that were ever active. */
-  static double estimateIdleShare(List<ActivityModel> models) {
-    double idleSamples = 0.5;
+  static double estimateIdleShare(List<ActivityModel> models, double priorIdleSamples) {
+    double idleSamples = priorIdleSamples;
     double pooledSamples = 1;
     for (ActivityModel model : models) {
       idleSamples += model.idleSampleCount;

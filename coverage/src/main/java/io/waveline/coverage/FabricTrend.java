@@ -7,10 +7,13 @@ import java.util.List;
  *
  * @param messageChange ratio of present to usual messages, up to each exporter's last one
  * @param idleShare share of seconds without a message, in the phases that were ever active
+ * @param observedIdleShare like {@code idleShare}, but 0 until such a second has been observed
  * @param arePausesRare whether nearly all sources have sent in every observed second
  */
-record FabricTrend(double messageChange, double idleShare, boolean arePausesRare) {
+record FabricTrend(
+    double messageChange, double idleShare, double observedIdleShare, boolean arePausesRare) {
   private static final double MAX_RARE_SHARE = 0.1;
+  private static final double PRIOR_IDLE_SAMPLES = 0.5;
 
   static FabricTrend estimate(
       List<ActivityModel> exporters, List<ExporterObservation> observations, long windowSecond) {
@@ -36,7 +39,8 @@ record FabricTrend(double messageChange, double idleShare, boolean arePausesRare
     }
     return new FabricTrend(
         presentMessages / usualMessages,
-        ActivityModel.estimateIdleShare(exporters),
+        ActivityModel.estimateIdleShare(exporters, PRIOR_IDLE_SAMPLES),
+        ActivityModel.estimateIdleShare(exporters, 0),
         pausingCount <= MAX_RARE_SHARE * exporters.size());
   }
 }

@@ -69,7 +69,7 @@ public final class StreamTally {
 
   private long gapDatagramUnits;
 
-  /** The skipped sample numbers that certainly lie in the gaps before this window's datagrams. */
+  /** The skipped sample numbers that belong to the gaps before this window's datagrams. */
   long provenLostSampleCount;
 
   /** The records of sFlow datagrams that are probably new, but were refused as possible copies. */

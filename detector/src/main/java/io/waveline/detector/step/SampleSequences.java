@@ -89,7 +89,9 @@ final class SampleSequences {
     } else if (step > 1) {
       addLoss(step - 1);
     }
-    Arrays.stream(numbers).forEach(this::addSample);
+    for (int number : numbers) {
+      addSample(number, Math.max(0, step - 1));
+    }
   }
 
   private void clearSources() {
@@ -112,7 +114,8 @@ final class SampleSequences {
     }
   }
 
-  private void addSample(int number) {
+  /** The {@code adjacentLostCount} datagrams directly before that of the sample are lost. */
+  private void addSample(int number, int adjacentLostCount) {
     int sourceId = SampleNumbers.getSource(number);
     Source source = sources.get(sourceId);
     System.arraycopy(recentSources, 1, recentSources, 0, RECENT_SAMPLE_COUNT - 1);
@@ -121,14 +124,14 @@ final class SampleSequences {
       source = new Source();
       sources.put(sourceId, source);
     } else {
-      addStep(source, SampleNumbers.getSequence(number - source.sequence - 1));
+      addStep(source, SampleNumbers.getSequence(number - source.sequence - 1), adjacentLostCount);
     }
     source.sequence = SampleNumbers.getSequence(number);
     source.lostCount = lostCount;
     source.weight = 0;
   }
 
-  private void addStep(Source source, int skippedCount) {
+  private void addStep(Source source, int skippedCount, int adjacentLostCount) {
     long lostSinceCount = lostCount - source.lostCount;
     if (skippedCount > MAX_SAMPLES_PER_DATAGRAM * lostSinceCount) {
       // The numbers are constant, shared among the sources, or include dropped samples.
@@ -139,12 +142,26 @@ final class SampleSequences {
     } else if (remainingProbationSamples > 0) {
       remainingProbationSamples -= lostSinceCount == 0 ? 1 : 0;
     } else {
-      provenSampleCount += source.lostCount >= 0 ? skippedCount : 0;
+      provenSampleCount += countSkippedInWindow(source, skippedCount, adjacentLostCount);
       if (lostSinceCount < MAX_LOST_COUNT && fitsWeight(source, skippedCount)) {
         gapSampleCount += skippedCount;
         gapWeight += source.weight;
       }
     }
+  }
+
+  /**
+   * Returns the part of {@code skippedCount} that lies in the gaps of this window. The end of a
+   * burst directly follows its lost datagrams. Otherwise all gaps since the source's previous
+   * sample have equal shares.
+   */
+  private long countSkippedInWindow(Source source, int skippedCount, int adjacentLostCount) {
+    if (source.lostCount >= 0
+        || skippedCount <= (long) MAX_SAMPLES_PER_DATAGRAM * adjacentLostCount) {
+      return skippedCount;
+    }
+    long lostSinceCount = lostCount - source.lostCount;
+    return lostSinceCount < MAX_LOST_COUNT ? skippedCount * lostCount / lostSinceCount : 0;
   }
 
   /** A source whose burst began within a gap had a larger share there, which is unknown. */

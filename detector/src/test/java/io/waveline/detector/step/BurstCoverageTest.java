@@ -1,0 +1,225 @@
+package io.waveline.detector.step;
+
+import static io.waveline.window.StarFabric.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.detector.offline.WindowAnalyzer;
+import io.waveline.detector.step.WireExporter.Format;
+import io.waveline.flow.Datagram;
+import io.waveline.flow.Wire;
+import io.waveline.flow.decoding.DatagramDecoder;
+import io.waveline.flow.decoding.MalformedDatagramException;
+import io.waveline.window.StarFabric;
+import io.waveline.window.verdict.WindowLine;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares each window's status with the true coverage, for exporters that send in bursts. */
+@Tag("integration")
+class BurstCoverageTest {
+  private static final int EXPORTER_COUNT = 16;
+  private static final int WINDOW_COUNT = 16;
+  private static final int WINDOW_MS = 5_000;
+  private static final int DURATION_MS = WINDOW_COUNT * WINDOW_MS;
+  private static final int FIRST_CHECKED_WINDOW = 2;
+  private static final int SAMPLES_PER_DATAGRAM = 7;
+  private static final int RECORDS_PER_DATAGRAM = 28;
+  private static final long BOOT_MS = START_MS - 86_400_000;
+
+  /** Makes a {@link WireExporter} take its samples from the queued ports. */
+  @SuppressWarnings("serial")
+  private static final class PortSelector extends Random {
+    final Queue<Integer> ports = new ArrayDeque<>();
+
+    PortSelector(long seed) {
+      super(seed);
+    }
+
+    @Override
+    public int nextInt(int portCount) {
+      return ports.remove();
+    }
+  }
+
+  private final DatagramDecoder decoder = new DatagramDecoder((_, _) -> {});
+  private final List<List<byte[]>> messagesByWindow =
+      Stream.<List<byte[]>>generate(ArrayList::new).limit(WINDOW_COUNT).toList();
+  private final long[] emittedCounts = new long[WINDOW_COUNT];
+
+  /** The mean records in a flush. */
+  private int flushSize = 500;
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("waveline.firstSeed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("waveline.seedCount", 4));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "IPFIX, 5000, 15000",
+    "IPFIX, 5000, 25000",
+    "IPFIX, 5000, 35000",
+    "IPFIX, 2000, 15000",
+    "IPFIX, 10000, 20000",
+    "NETFLOW9, 5000, 15000"
+  })
+  void countsTheFlushesThatRacksMissInANewCluster(Format format, int intervalMs, int onsetMs)
+      throws MalformedDatagramException {
+    exportFlushes(format, intervalMs, 0, onsetMs, new Random(1));
+
+    assertStatusIsRight();
+  }
+
+  /** A gap of up to 16 messages is divided evenly among its seconds, also those between flushes. */
+  @Test
+  @ExpectedFailure(bug = "small-flushes", message = "[\"8: 0.94")
+  void windowAfterAnOutageOfSmallFlushesIsComplete() throws MalformedDatagramException {
+    flushSize = 200;
+    countsTheFlushesThatRacksMissInANewCluster(Format.IPFIX, 10_000, 20_000);
+  }
+
+  /** The first cycle of these timers does not predict the second. */
+  @ParameterizedTest
+  @CsvSource({"3000, 0", "4000, 0", "5000, 0", "5000, 300", "2000, 300"})
+  void windowsOfANewClusterAreCompleteWithoutLoss(int intervalMs, int jitterMs)
+      throws MalformedDatagramException {
+    exportFlushes(Format.IPFIX, intervalMs, jitterMs, DURATION_MS, new Random(1));
+
+    assertStatusIsRight();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 11, 12})
+  void countsTheLostBurstsOfQuietPorts(long seed) throws MalformedDatagramException {
+    exportPortBursts(4, 0, new Random(new Random(seed).nextLong()));
+
+    assertStatusIsRight();
+  }
+
+  /** Neither the end of some bursts nor a later sample of their ports arrives in the window. */
+  @Test
+  @ExpectedFailure(bug = "recount-6", message = "9: 0.95")
+  void countsTheLostBurstsOfPortsThatDoNotRecurInTheWindow() throws MalformedDatagramException {
+    countsTheLostBurstsOfQuietPorts(58);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void burstsOfQuietPortsDoNotInflateRandomLoss(long seed) throws MalformedDatagramException {
+    exportPortBursts(0, 0.025, new Random(new Random(seed).nextLong()));
+
+    assertStatusIsRight();
+  }
+
+  /** The agents drop four of five samples in a tenfold surge that ends 2 s before window 7. */
+  @Test
+  @ExpectedFailure(bug = "recount-7", message = "7: 0.9")
+  void windowAfterARateLimitedSurgeIsComplete() throws MalformedDatagramException {
+    Random random = new Random(1);
+    for (int index = 0; index < EXPORTER_COUNT; index++) {
+      WireExporter exporter = new WireExporter(Format.SFLOW, index, 48, BOOT_MS, random);
+      for (int offsetMs = 0; offsetMs < DURATION_MS; offsetMs += 50) {
+        boolean isSurge = offsetMs >= 20_000 && offsetMs < 33_000;
+        for (int remaining = isSurge ? 20 : 0; remaining > 0; remaining--) {
+          exporter.dropSample();
+          emittedCounts[offsetMs / WINDOW_MS]++;
+        }
+        exportDatagram(exporter, index, offsetMs, isSurge ? 5 : random.nextInt(1, 5), false);
+      }
+    }
+
+    assertStatusIsRight();
+  }
+
+  /** Three racks are cut off for 20 s from {@code onsetMs} on. */
+  private void exportFlushes(
+      Format format, int intervalMs, int jitterMs, int onsetMs, Random random)
+      throws MalformedDatagramException {
+    for (int index = 0; index < EXPORTER_COUNT; index++) {
+      WireExporter exporter = new WireExporter(format, index, 1, BOOT_MS, random);
+      int phaseMs = random.nextInt(intervalMs);
+      exportDatagram(exporter, index, phaseMs, 0, false);
+      for (int timerMs = phaseMs; timerMs + jitterMs < DURATION_MS; timerMs += intervalMs) {
+        int offsetMs = timerMs + random.nextInt(jitterMs + 1);
+        boolean isLost = index < 3 && offsetMs >= onsetMs && offsetMs < onsetMs + 20_000;
+        for (int count = flushSize + random.nextInt(-20, 20);
+            count > 0;
+            count -= RECORDS_PER_DATAGRAM) {
+          exportDatagram(exporter, index, offsetMs, Math.min(count, RECORDS_PER_DATAGRAM), isLost);
+        }
+      }
+    }
+  }
+
+  /**
+   * Each agent has 30 samples a second on 128 ports, and every 2 s up to 36 on one port. After 20
+   * s, the first {@code impairedCount} agents lose their full datagrams.
+   */
+  private void exportPortBursts(int impairedCount, double randomLossRate, Random random)
+      throws MalformedDatagramException {
+    int portCount = 128;
+    for (int index = 0; index < EXPORTER_COUNT; index++) {
+      PortSelector selector = new PortSelector(random.nextLong());
+      WireExporter exporter = new WireExporter(Format.SFLOW, index, portCount, BOOT_MS, selector);
+      for (int offsetMs = 0; offsetMs < DURATION_MS; offsetMs += 100) {
+        random.ints(random.nextInt(3), 0, portCount).forEach(selector.ports::add);
+        int burstPort = random.nextInt(portCount);
+        for (int count = random.nextInt(20) == 0 ? random.nextInt(37) : 0; count > 0; count--) {
+          selector.ports.add(burstPort);
+        }
+        random.ints(random.nextInt(1, 4), 0, portCount).forEach(selector.ports::add);
+        while (!selector.ports.isEmpty()) {
+          int size = Math.min(selector.ports.size(), SAMPLES_PER_DATAGRAM);
+          boolean isLost =
+              (index < impairedCount && offsetMs >= 20_000 && size == SAMPLES_PER_DATAGRAM)
+                  || random.nextDouble() < randomLossRate;
+          exportDatagram(exporter, index, offsetMs, size, isLost);
+        }
+      }
+    }
+  }
+
+  private void exportDatagram(
+      WireExporter exporter, int index, int offsetMs, int recordCount, boolean isLost)
+      throws MalformedDatagramException {
+    long timeMs = START_MS + offsetMs;
+    Datagram datagram =
+        Wire.createDatagram(1000 * timeMs, exporter.encodeDatagram(timeMs, recordCount));
+    datagram.setSource(StarFabric.getExporter(index), Wire.PORT);
+    emittedCounts[offsetMs / WINDOW_MS] += recordCount;
+    if (!isLost) {
+      messagesByWindow.get(offsetMs / WINDOW_MS).add(decoder.decode(datagram).toByteArray());
+    }
+  }
+
+  private void assertStatusIsRight() {
+    StarFabric fabric = new StarFabric(EXPORTER_COUNT);
+    byte[] checkpoint = {};
+    List<String> wrongWindows = new ArrayList<>();
+    for (int window = 0; window < WINDOW_COUNT; window++) {
+      WindowResult result =
+          WindowAnalyzer.analyze(
+              fabric.createContext(window, fabric), checkpoint, messagesByWindow.get(window));
+      checkpoint = result.checkpoint();
+      WindowLine line = result.verdict().window();
+      double truth = (double) line.recordCount() / emittedCounts[window];
+      if (window >= FIRST_CHECKED_WINDOW
+          && (line.status() == WindowLine.Status.COMPLETE ? truth < 0.93 : truth > 0.97)) {
+        wrongWindows.add("%d: %s, true %.3f".formatted(window, line.coverage(), truth));
+      }
+    }
+    assertThat(wrongWindows).isEmpty();
+  }
+}
