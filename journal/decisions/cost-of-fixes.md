@@ -1,6 +1,6 @@
-# What the fixes since d35e9d7 cost in analysis time
+# What the fixes cost in analysis time
 
-`waveline analyze DATASET --threads 2` on an idle AMD EPYC machine, three alternating runs of each commit. Figures are the median and range in seconds.
+The first sections are on the fixes since d35e9d7. `waveline analyze DATASET --threads 2` on an idle AMD EPYC machine, three alternating runs of each commit. Figures are the median and range in seconds.
 
 | Dataset, seed 1 | d35e9d7 | 05f8915 |
 | --- | --- | --- |
@@ -25,3 +25,14 @@ W74's second reproduction needs 110 alarm events published within 20 s. On four 
 | --- | --- | --- |
 | Elapsed | 21.6 (20.8 to 21.7) | 28.7 (27.5 to 30.9) |
 | CPU | 44.4 (42.7 to 44.5) | 60.4 (58.2 to 65.3) |
+
+## The fixes since a712c322
+
+`waveline analyze DATASET --threads 4` of `medium`, seed 9800013 (40.0M records), on an idle AMD EPYC machine, with three alternating runs. Both builds raise one alarm and two advisories.
+
+| Seconds | a712c322 | 447fbf53 |
+| --- | --- | --- |
+| Elapsed | 26.1 (23.6 to 29.1) | 28.1 (26.7 to 28.5) |
+| CPU | 56.1 (50.9 to 60.9) | 58.8 (57.5 to 61.2) |
+
+The medians are 7% and 5% higher, and lie within the release's ranges. The dataset has no sFlow, bundles or drains, so it leaves out the fixes for those.
