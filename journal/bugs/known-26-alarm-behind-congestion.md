@@ -4,8 +4,8 @@
 
 **Cause.** A review first required all flows together to refute the fault. The many flows of the incast outweighed the healthy direction, and a queue that explained everything was never tested.
 
-**Fix.** A delay, a ceiling or loss counts as hidden if congestion fits the flows better than a fault, or if the direction without the surge refutes it. The alarm then ends as `inconclusive`. Blocking must still be refuted.
+**Fix.** A delay, a ceiling or loss counts as hidden if the direction without the surge refutes it. The alarm then ends as `inconclusive`. Blocking must still be refuted.
 
-**Test.** `OpenMemoryBugsTest.endsTheAlarmOfARepairedLinkWhoseQueueResemblesTheFault` and `endsTheAlarmOfARepairedLinkThatBulkFlowsDelayLikeTheFault` failed before. `keepsTheAlarmOfAnUnrepairedLinkWhoseQueueResemblesTheFault` is the control.
+**Test.** `OpenMemoryBugsTest.endsTheAlarmOfARepairedLinkWhoseQueueResemblesTheFault` failed before. `keepsTheAlarmOfAnUnrepairedLinkWhoseQueueResemblesTheFault` is the control.
 
-**Cost.** An unrepaired link that is full for two minutes can have the same records. Its alarm ends too, and is raised again once the fault shows.
+**Still open.** If congestion delays both directions as the fault did, the alarm stays: see `endsTheAlarmOfARepairedLinkThatBulkFlowsDelayLikeTheFault`. An unrepaired link has the same records, and ending such alarms lost true ones ([rejudge-1](rejudge-1-incast-ends-alarm.md)).

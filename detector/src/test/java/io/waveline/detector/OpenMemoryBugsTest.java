@@ -133,6 +133,7 @@ class OpenMemoryBugsTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "known-26", message = STALE_ALARM)
   void endsTheAlarmOfARepairedLinkThatBulkFlowsDelayLikeTheFault() {
     Consumer<TestFabric.Flow> delay =
         delayFlows(flow -> flow.hasHost(HOST) && flow.durationMs < 5000);

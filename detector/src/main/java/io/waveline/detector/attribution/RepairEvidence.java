@@ -4,7 +4,6 @@ import io.waveline.detector.attribution.Attribution.Alternative;
 import io.waveline.detector.attribution.causes.AttributionInput;
 import io.waveline.detector.attribution.causes.Cause;
 import io.waveline.detector.attribution.causes.Cause.Category;
-import io.waveline.detector.attribution.causes.Congestion;
 import io.waveline.detector.attribution.causes.LinkFault;
 import io.waveline.detector.attribution.model.FlowSelection;
 import io.waveline.detector.attribution.model.Impairment;
@@ -80,41 +79,34 @@ public final class RepairEvidence {
   }
 
   /**
-   * What still slows the flows fits congestion better than a fault, or is confined to a direction
-   * with a surge of flows. A queue blocks no flows, so the flows must refute an {@code impairment}
-   * that does.
+   * The flows are too fast for {@code impairment}, and what still slows them fits congestion better
+   * than a milder fault, or is confined to a direction with a surge of flows. Unless {@code
+   * impairment} blocks flows, the other direction may refute it alone. Congestion that merely fits
+   * ends no alarm, since an unrepaired link under that load has the same records.
    */
   private static boolean isHiddenByCongestion(
       AttributionInput input, FlowSelection flows, Impairment impairment) {
+    Optional<FlowSelection> others = selectFlowsBesideSurge(input, flows);
     boolean isRefuted = computeImpairmentEvidence(flows, impairment) <= MAX_IMPAIRMENT_EVIDENCE;
-    if (!isRefuted && (impairment.getValue(Parameter.BLOCKING) > 0 || !hasLoad(input))) {
+    boolean isRefutedBesideSurge =
+        impairment.getValue(Parameter.BLOCKING) == 0
+            && others.isPresent()
+            && computeImpairmentEvidence(others.get(), impairment) <= MAX_IMPAIRMENT_EVIDENCE;
+    if (!isRefuted && !isRefutedBesideSurge) {
       return false;
     }
     Attribution attribution = Attribution.attributeCause(input, flows);
     if (attribution.isLinkFault() || attribution.fault().blocksFlows()) {
       return false;
     }
-    return attribution
+    boolean fitsCongestion =
+        attribution
             .findFirst(
                 other ->
                     other.comparison().category() == Category.CONGESTION
                         && other.computeLogOdds() < 0)
-            .isPresent()
-        || selectFlowsBesideSurge(input, flows)
-            .filter(
-                others ->
-                    isRefuted
-                        || computeImpairmentEvidence(others, impairment) <= MAX_IMPAIRMENT_EVIDENCE)
-            .filter(others -> !showsFault(others))
             .isPresent();
-  }
-
-  /** Avoids the cost of an attribution for a link that cannot be congested. */
-  private static boolean hasLoad(AttributionInput input) {
-    return input.load().directions().stream()
-        .anyMatch(
-            direction ->
-                direction.hasArrivalSurge() || Congestion.hasNotableLoad(input, direction));
+    return (isRefuted && fitsCongestion) || (others.isPresent() && !showsFault(others.get()));
   }
 
   /** Returns the flows whose data avoids the direction with a surge, if exactly one has a surge. */

@@ -183,12 +183,6 @@ public final class Congestion implements Cause {
                 && impairment.getValue(Parameter.SHARE) <= SHARE_TOLERANCE * fullShare);
   }
 
-  /** Returns whether the latest exported load of {@code direction} can be congestion. */
-  public static boolean hasNotableLoad(AttributionInput input, Direction direction) {
-    return estimateFullShare(input, direction, input.nowMs() - input.load().sliceLatencyMs())
-        >= NOTABLE_SHARE;
-  }
-
   /** Returns the share of the time around {@code timeMs} in which the direction can be full. */
   static double estimateFullShare(AttributionInput input, Direction direction, long timeMs) {
     double usual = Math.min(direction.usualUtilization(), FULL_UTILIZATION);
