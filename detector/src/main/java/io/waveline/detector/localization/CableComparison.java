@@ -42,6 +42,7 @@ public final class CableComparison {
   private static final double MAX_DIRECTION_RATIO = 3;
 
   private static final double CONFIDENCE_DEVIATIONS = 3;
+  private static final double DOUBT_DEVIATIONS = 1.5;
   private static final List<CableStatistic> OUTLIER_STATISTICS = List.of(OUTLIERS, DEEP_OUTLIERS);
 
   private CableCounts sums = CableCounts.NONE;
@@ -276,11 +277,18 @@ public final class CableComparison {
         > computeUpperBound(RATE_TOLERANCE * expectedStallCounts[direction]);
   }
 
+  /** A deficit that is too small to count against {@code member} still keeps it a suspect. */
+  private boolean mayDropUnmeteredFlows(int member) {
+    return hasStalls(1)
+        && missingCounts[2 * member] > DOUBT_DEVIATIONS * Math.sqrt(sums.sumCounts(0, TESTED) + 1);
+  }
+
   private boolean rulesOut(
       int member,
       int sibling) { // Only the bound that favors the sibling gets an allowance for noise.
     double siblingMargin = computeMargin(sibling, member, DoubleUnaryOperator.identity());
     return siblingMargin < MIN_SIBLING_MARGIN
+        && !mayDropUnmeteredFlows(sibling)
         && computeMargin(member, sibling, CableComparison::computeUpperBound) - siblingMargin
             >= MIN_SIBLING_MARGIN;
   }
@@ -327,10 +335,14 @@ public final class CableComparison {
    */
   private double estimateMaxReplyRate(int member, int direction, DoubleUnaryOperator boundShare) {
     double totalCount = sumCounts(direction, TESTED);
-    // The flows of a blackhole that began before the baseline are not known to be missing.
+    // The flows of a blackhole that began before the baseline are not known to be missing. No
+    // switch
+    // meters those that a host's uplink drops, so its outliers bound nothing if it has any deficit.
+    int minDeficitFactor = direction == 0 ? 1 : 2;
     if (totalCount == 0
         || (hasStalls(1 - direction)
-            && 2 * sums.links.length * getCount(member, direction, TESTED) < totalCount)) {
+            && minDeficitFactor * sums.links.length * getCount(member, direction, TESTED)
+                < totalCount)) {
       // A member that alone has the other direction may be the only active one.
       return RATE_TOLERANCE
           * Math.max(1.0 / sums.links.length, sums.estimateShare(member, 1 - direction));
