@@ -6,6 +6,7 @@ import io.waveline.detector.candidate.Siblings;
 import io.waveline.detector.conclusion.Conclusion;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.Symptom;
@@ -32,12 +33,20 @@ final class StoppedSwitches {
   /** Every flow of a switch with two links crosses both. */
   private static final int MIN_LINK_COUNT = 3;
 
+  /** The stall rate of a working switch's local flows, as a share of its blocked uplink's. */
+  private static final double FORWARDING_RATE_RATIO = 0.07;
+
+  /** A Poisson log-likelihood ratio in nats, against local flows that stall like the uplink's. */
+  private static final double MIN_FORWARDING_EVIDENCE = 3;
+
   /**
    * The flows whose data crosses one or several links.
    *
    * @param certainCount those that no opaque hash may have sent over another link
    */
   private record LinkFlows(double flowCount, double stalledCount, double certainCount) {
+    static final LinkFlows NONE = new LinkFlows(0, 0, 0);
+
     LinkFlows addFlows(LinkFlows other) {
       return new LinkFlows(
           flowCount + other.flowCount,
@@ -103,6 +112,38 @@ final class StoppedSwitches {
         && linksByTier.values().stream().allMatch(StoppedSwitches::areOtherLinksBlocked);
   }
 
+  /**
+   * Returns whether {@code link} is the only uplink of its lower switch with flows, and this window
+   * does not show that switch forwarding. Such a link explains nearly all stalls on the downlinks,
+   * so that they cannot vote. Only the local flows, which enter and leave by a downlink, tell the
+   * link from the switch. They are the difference between the counts of the two tiers.
+   */
+  static boolean mayBeStoppedBelow(int link, Observation observation) {
+    Topology topology = observation.getTopology();
+    if (topology.isHostLink(link)) {
+      return false;
+    }
+    LinkCounts counts = observation.counts();
+    int device = Siblings.getEndDevice(topology, link, 0);
+    LinkFlows downlinks = LinkFlows.NONE;
+    for (int port = 0; port < topology.getPortCount(device); port++) {
+      int egressLink = topology.getEgressLink(device, port);
+      if (topology.getTier(topology.getTargetDevice(egressLink)) < topology.getTier(device)) {
+        downlinks = downlinks.addFlows(countDirectedFlows(egressLink ^ 1, counts));
+      } else if (egressLink >> 1 != link && countDirectedFlows(egressLink, counts).flowCount > 0) {
+        return false;
+      }
+    }
+    LinkFlows uplink = countDirectedFlows(2 * link, counts);
+    double localFlowCount = Math.max(0, downlinks.flowCount - uplink.flowCount);
+    double localStalledCount = Math.max(0, downlinks.stalledCount - uplink.stalledCount);
+    double expectedCount = localFlowCount * uplink.stalledCount / Math.max(1, uplink.flowCount);
+    double forwardingEvidence =
+        (1 - FORWARDING_RATE_RATIO) * expectedCount
+            + localStalledCount * FastLog.log(FORWARDING_RATE_RATIO);
+    return forwardingEvidence < MIN_FORWARDING_EVIDENCE;
+  }
+
   /** The link with most stalled flows may alone block those of the switch's other tier. */
   private static boolean areOtherLinksBlocked(List<LinkFlows> tier) {
     return tier.stream()
@@ -114,20 +155,20 @@ final class StoppedSwitches {
   }
 
   private static LinkFlows countFlows(int link, LinkCounts counts) {
-    LinkFlows flows = new LinkFlows(0, 0, 0);
-    for (int direction = 0; direction < 2; direction++) {
-      double unansweredCount = counts.getOutlierCount(link, direction, Severity.STALLED);
-      // Other records without a score show nothing about the link.
-      double flowCount = unansweredCount + counts.getExposure(link, direction, Severity.SEVERE);
-      flows =
-          flows.addFlows(
-              new LinkFlows(
-                  flowCount,
-                  unansweredCount
-                      + counts.getOutlierCount(link, direction, Severity.SEVERE)
-                      + counts.getOutlierCount(link, direction, Severity.MEDIUM),
-                  flowCount / counts.getMultiplicity(link, direction)));
-    }
-    return flows;
+    return countDirectedFlows(2 * link, counts).addFlows(countDirectedFlows(2 * link + 1, counts));
+  }
+
+  private static LinkFlows countDirectedFlows(int directedLink, LinkCounts counts) {
+    int link = directedLink >> 1;
+    int direction = directedLink & 1;
+    double unansweredCount = counts.getOutlierCount(link, direction, Severity.STALLED);
+    // Other records without a score show nothing about the link.
+    double flowCount = unansweredCount + counts.getExposure(link, direction, Severity.SEVERE);
+    return new LinkFlows(
+        flowCount,
+        unansweredCount
+            + counts.getOutlierCount(link, direction, Severity.SEVERE)
+            + counts.getOutlierCount(link, direction, Severity.MEDIUM),
+        flowCount / counts.getMultiplicity(link, direction));
   }
 }

@@ -26,6 +26,7 @@ enum Doubt {
   RECEIVE_QUEUE("one overloaded receive queue of the host could do the same"),
   PAUSED_HOST("the host may be pausing, since too few flows show it running during the outages"),
   OTHER_CABLE("the flows may have stalled on another cable, and resumed on this one"),
+  STOPPED_SWITCH("the switch below it may have stopped, since no other uplink carries its flows"),
   NO_SYMPTOM("the durations of the slow flows show no mechanism of a link"),
   UNSTABLE_FIT("that has not lasted long enough for an alarm");
 
@@ -37,7 +38,10 @@ enum Doubt {
 
   /** Returns whether further wins alone remove the doubt. */
   boolean isWait() {
-    return this == RECENT_LOAD || this == OTHER_CABLE || this == UNSTABLE_FIT;
+    return this == RECENT_LOAD
+        || this == OTHER_CABLE
+        || this == STOPPED_SWITCH
+        || this == UNSTABLE_FIT;
   }
 
   /** Returns the first doubt that waiting does not remove, or else the first of the others. */

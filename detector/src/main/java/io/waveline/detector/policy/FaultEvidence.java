@@ -96,6 +96,8 @@ public record FaultEvidence(
    * @param hostActivityEvidence for a host that starts flows during the outages of its link
    * @param ownStallsUntilMs the latest time from which on the flows that began, with all unanswered
    *     ones, show the fault; {@link Long#MAX_VALUE} if the link has no redundant cable
+   * @param mayBeStoppedSwitch whether the link is its switch's only uplink with flows, and no other
+   *     flows of this window show that the switch forwards
    * @param margins by the name of each other cause: the evidence for the fault against it
    */
   public record Flows(
@@ -110,6 +112,7 @@ public record FaultEvidence(
       Controls controls,
       double hostActivityEvidence,
       long ownStallsUntilMs,
+      boolean mayBeStoppedSwitch,
       Map<String, Double> margins) {}
 
   /**

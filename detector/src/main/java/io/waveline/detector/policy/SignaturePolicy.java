@@ -200,7 +200,8 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   private Optional<Doubt> findDoubt(Signature signature) {
     return switch (signature) {
-      case SWITCH_COUNTS, CORE_BLOCKING -> Optional.empty();
+      case SWITCH_COUNTS -> Optional.empty();
+      case CORE_BLOCKING -> checkStoppedSwitch();
       case SAMPLED_LOSS -> checkSampledLoss(evidence, state);
       case CORE_BOTH_DIRECTIONS ->
           Doubt.selectDoubt(
@@ -323,6 +324,16 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
         !hasStalls
             || evidence.source() != Source.FLOW_DURATIONS
             || flows.ownStallsUntilMs() >= state.firstWinMs());
+  }
+
+  /** A switch that stays stopped is found by the flows of its downlinks in the meantime. */
+  private Optional<Doubt> checkStoppedSwitch() {
+    // A flapping link does not win in consecutive windows.
+    long windowCount = 1 + (evidence.windowEndMs() - state.firstWinMs()) / Windows.LENGTH_MS;
+    return Doubt.STOPPED_SWITCH.keepUnless(
+        !flows.mayBeStoppedSwitch()
+            || evidence.source() != Source.FLOW_DURATIONS
+            || windowCount >= LASTING_WIN_COUNT);
   }
 
   /** The spans between sampled packets are too coarse to tell a host's waits from its link's. */

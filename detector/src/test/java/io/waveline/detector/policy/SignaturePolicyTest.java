@@ -36,6 +36,7 @@ class SignaturePolicyTest {
   private List<Double> discardRates = List.of();
   private boolean hasSubmillisecondDurations;
   private boolean hasRisenLoad;
+  private boolean mayBeStoppedSwitch;
   private boolean hasFlowSurge;
   private double affectedShare = 1;
   private double delayMs = 2;
@@ -496,6 +497,14 @@ class SignaturePolicyTest {
     assertThat(findAlarmWindow()).isPresent();
   }
 
+  @Test
+  void delaysTheAlarmOfASoleUplinkUnlessItsSwitchForwards() {
+    symptom = Symptom.BLACKHOLE;
+    assertThat(findAlarmWindow()).hasValue(1);
+    mayBeStoppedSwitch = true;
+    assertThat(findAlarmWindow()).hasValue(SignaturePolicy.LASTING_WIN_COUNT);
+  }
+
   private void setHostLoss() {
     isHostLink = true;
     symptom = Symptom.LOSS;
@@ -569,6 +578,7 @@ class SignaturePolicyTest {
             new FaultEvidence.Controls(loadRise, hasShiftedTraffic),
             hostActivityEvidence,
             /* ownStallsUntilMs= */ Long.MAX_VALUE,
+            mayBeStoppedSwitch,
             margins));
   }
 }
