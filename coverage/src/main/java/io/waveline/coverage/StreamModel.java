@@ -25,8 +25,8 @@ final class StreamModel {
    */
   private static final int MAX_BALANCED_GAP_MESSAGES = 24;
 
-  /** The standard errors by which a window's mean gap may exceed that size. */
-  private static final double MAX_GAP_SCORE = 4;
+  /** The gaps of that size by which a window's sum may exceed it, as a few gaps do by chance. */
+  private static final int EXCESS_GAP_COUNT = 8;
 
   /** Bounds the gaps of a stream whose deliveries say nothing about its rate. */
   private static final double MAX_RECORDS_PER_SECOND = 50_000;
@@ -397,8 +397,8 @@ final class StreamModel {
 
   /**
    * Returns whether the mean gap is small. If any one gap is small, as random loss leaves, the mean
-   * may exceed the limit by its sampling error, because such gaps deviate by as much as their mean.
-   * The sum is signed, because under a rule that chance has selected some gaps are negative.
+   * may exceed the limit, and by more if the gaps are few. The sum is signed, because under a rule
+   * that chance has selected some gaps are negative.
    */
   private boolean hasSmallGaps(StreamTally tally, SequenceRule rule) {
     // A window of heavy loss may have only large gaps, but an earlier one had a step of 1.
@@ -419,7 +419,7 @@ final class StreamModel {
     return Math.abs(sum)
         < MAX_BALANCED_GAP_MESSAGES
             * tally.estimateUnitsPerMessage(rule)
-            * (gapCount + (hasSmallGap ? MAX_GAP_SCORE * Math.sqrt(gapCount) : 0));
+            * (gapCount + (hasSmallGap ? EXCESS_GAP_COUNT : 0));
   }
 
   /**
