@@ -8,6 +8,6 @@
 
 **Test.** `unmetered-blackholes:15204` and `:41204` in `regressions/runs.txt` failed before. Of the three runs that first showed the bug, two now name the faulty cable, and one has an advisory with both cables.
 
-**Cost.** In 45 runs of that scenario with 225 faults, on which the fix was developed, false alarms fell from 5 to 1. Three faults lost their alarm, and five gained one.
+**Cost.** In 45 runs of that scenario with 225 faults, on which the fix was developed, false alarms fell from 5 to 1. Three faults lost their alarm, and five gained one. In 40 fresh runs from seed 24200000 with 200 faults, false alarms fell from 11 to 4, and one fault lost its alarm. Two of the four are on host cables and were not traced, and two are [detector-6](detector-6-blocking-cables-blame-uplink.md).
 
 **Still open.** In `unmetered-blackholes:32204`, a cable blocks 30% of the flows in both directions. Its outbound records are only the healthy survivors, while the sibling's lose replies. The host's total of records has not fallen, so no deficit is counted. The run is in `known-failures.txt`.
