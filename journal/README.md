@@ -26,7 +26,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [The cost of compilation in `analyze`](decisions/compilation-cost.md)
 - [Telling congestion from a fault](decisions/congestion-or-fault.md)
 - [Misses and false alarms on links between switches](decisions/core-links.md)
-- [What the fixes since d35e9d7 cost in analysis time](decisions/cost-of-fixes.md)
+- [What the fixes cost in analysis time](decisions/cost-of-fixes.md)
 - [The cost of a record, sixth round](decisions/cost-per-record.md)
 - [Estimating coverage](decisions/coverage.md)
 - [The path from UDP to the workers](decisions/data-path.md)
@@ -142,7 +142,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [accuracy-1: cables were compared on records that were measured differently](bugs/accuracy-1-unlike-exporters.md)
 - [accuracy-10: a fault on a link under half full was dismissed as congestion](bugs/accuracy-10-half-full-link.md)
 - [accuracy-4, accuracy-5: under packet sampling, a full link raised a `blackhole` alarm](bugs/accuracy-4-full-link-as-blackhole.md)
-- [accuracy-6: unreported members of another bundle withhold a reported cable's alarm](bugs/accuracy-6-cable-tied-with-unreported-bundle.md)
+- [accuracy-6: unreported members of another bundle withheld a reported cable's alarm](bugs/accuracy-6-cable-tied-with-unreported-bundle.md)
 - [accuracy-7, accuracy-8: with port counters, microbursts raised alarms](bugs/accuracy-7-unmeasured-discards.md)
 - [accuracy-9: with port counters, a slow NIC raised a `latency` alarm](bugs/accuracy-9-slow-stack-with-counters.md)
 - [An added member ended the wait for an absent holder](bugs/added-member-ends-wait-for-fragments.md)
@@ -153,6 +153,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [An Alertmanager restart lost a resolution](bugs/alertmanager-restart-loses-resolution.md)
 - [Detector A7: slow services explained a link on which no port stayed fast](bugs/all-services-slow.md)
 - [`analyze` left results of two runs together](bugs/analyze-partial-output.md)
+- [The archive stalled at a lost verdict, and an older leader could reduce newer ones](bugs/archive-of-lost-or-newer-verdicts.md)
 - [Failures of the simulation before the release](bugs/archived-end-of-maintenance.md)
 - [audit-1: An upgrade gave a logged restore another meaning](bugs/audit-1-upgrade-reinterprets-restore.md)
 - [audit-2: the second of two sFlow agents behind one address was refused for good, at coverage 1.0](bugs/audit-2-second-agent-refused.md)
@@ -246,6 +247,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [detector-2: consecutive maintenance periods hid a fault on another link](bugs/detector-2-consecutive-maintenance-hides-fault.md)
 - [detector-3: a lossy spine's advisory hid a second fault](bugs/detector-3-failing-spine-hides-link-fault.md)
 - [detector-4: one power cycle of a pausing host raised a `flapping` alarm](bugs/detector-4-power-cycle-raises-flapping.md)
+- [detector-5: an upgrade of a rack switch got its only uplink an alarm](bugs/detector-5-upgrade-blames-sole-uplink.md)
 - [A data race gave one window two digests](bugs/diagnostics-race.md)
 - [A window's digest depended on the timing of the localizer's threads](bugs/diagnostics-read-changing-alarms.md)
 - [`doctor --relay` passed a relay that had stopped working](bugs/doctor-passes-failed-relay.md)
@@ -253,12 +255,19 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [The only next hop of a default route was safe to drain](bugs/drain-cuts-outside-route.md)
 - [drain-far-end: a drain was called safe although it filled the links at the other end](bugs/drain-far-end.md)
 - [W68: a drain filled the remaining uplink, which got an alarm](bugs/drain-fills-sibling.md)
+- [duty-1: an incast made the right drain `not_helped`](bugs/duty-1-incast-undoes-drain.md)
+- [duty-2: the stated detectable loss was up to 100 times too small](bugs/duty-2-understated-detectable-loss.md)
+- [duty-3: a rename ended a maintenance or a mute](bugs/duty-3-rename-ends-maintenance.md)
+- [duty-4: in a replay, a later fault undid the right drain](bugs/duty-4-wall-clock-in-a-replay.md)
+- [duty-5: shutting down a healthy bundle member raised a blackhole alarm](bugs/duty-5-shut-down-member-alarm.md)
+- [duty-6: a link in maintenance hid the loss on its spine's other links](bugs/duty-6-failing-spine-beside-maintenance.md)
 - [detector E1: overstated speeds turned congestion into alarms](bugs/e01-overstated-speeds.md)
 - [detector E6: a second NetFlow v9 process was decoded with the first one's template](bugs/e06-second-netflow9-process.md)
 - [detector E9: a fault shorter than an overlong active timeout got no alarm](bugs/e09-fault-within-a-long-timeout.md)
 - [detector E10: an active timeout under 5 s was taken for 5 s](bugs/e10-short-timeout.md)
 - [earlier-1: 5% loss on a host link had no alarm after 15 minutes](bugs/earlier-1-spared-streams.md)
 - [The peers' traffic decided the loss in the window in which an outage ended](bugs/end-of-outage-by-own-volume.md)
+- [ended-successor: A derived feed that ended behind the cluster left its predecessor's routes](bugs/ended-successor.md)
 - [Concurrent repairs stored the same fragment](bugs/equal-repaired-fragments.md)
 - [A repeated route line replaced a later one with the same time](bugs/equal-route-times.md)
 - [Two members could not exchange their addresses](bugs/exchanged-addresses.md)
@@ -289,6 +298,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [One flapping rack uplink stalled publication on the largest fabric](bugs/flapping-uplink.md)
 - [`alarms --follow` omitted the alarms of a cluster that was founded anew](bugs/follow-after-new-founding.md)
 - [A follower beside a cut-off leader answers for over 6 s](bugs/follower-answers-beyond-six-seconds.md)
+- [A feed could write a moved, new or renamed switch of another feed](bugs/former-feed-states-switch.md)
 - [A majority of former members resumes its history after a restore](bugs/former-majority.md)
 - [A former member ended a cluster that an earlier release had restored](bugs/former-member-after-upgrade.md)
 - [N1: cut-through switches spread one link's errors over the fabric](bugs/forwarded-errors.md)
@@ -304,6 +314,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [gNMI: an entry that lost only its group was withdrawn](bugs/gnmi-deleted-group-leaf.md)
 - [detector H5: a quiet link counted as monitored for minutes without a record](bugs/h05-quiet-link.md)
 - [Detector B7: any fit ruled out the unknown cause on a core link](bugs/hardly-a-harm.md)
+- [heavy-loss: switches that had always lost most datagrams left windows complete](bugs/heavy-loss.md)
 - [A second fault behind opaque hashes stayed a suspect (hidden-opaque-fault)](bugs/hidden-opaque-fault.md)
 - [history-1: a rack's last uplink was granted on a window from before the request](bugs/history-1-stale-window.md)
 - [history-2: one wrong clock blocked every drain](bugs/history-2-wrong-clock.md)
@@ -311,6 +322,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [history-4: a flap ended the reservation of an unused grant (also routes-7)](bugs/history-4-flap-ends-grant.md)
 - [history-5: `/alarms/open` answered for a window that was not published](bugs/history-5-unpublished-window.md)
 - [Detector A8 and W52: a host learned a fault that had no sudden onset](bugs/host-audits.md)
+- [A flapping cable of a busy host raised an alarm on a rack's uplink](bugs/host-cable-blames-uplink.md)
 - [Racks that sent for one window made every later window incomplete](bugs/idle-after-one-window.md)
 - [An idle relay made relays that were cut off together lose a backlog](bugs/idle-relay-uses-grace-period.md)
 - [`doctor` blamed the export for a faulty link's few flows](bugs/impaired-link-taken-for-stopped-export.md)
@@ -323,15 +335,48 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [ingest-6: sFlow sub-agents that share one counter make every window incomplete](bugs/ingest-6-shared-sflow-counter.md)
 - [ingest-7: NetFlow v9 behind a proxy loses its templates under reordering](bugs/ingest-7-reordering-behind-a-proxy.md)
 - [ingest-8: a cluster that was founded again refused relays' spools, in complete windows](bugs/ingest-8-spools-late-in-new-cluster.md)
+- [input-1: After a carrier flap, FPM reported a next hop that the kernel had dropped](bugs/input-1-fpm-carrier-flap.md)
+- [input-10: another site's target was taken for a rename while the right one was down](bugs/input-10-other-site-while-a-target-is-down.md)
+- [input-2: two gnmic collectors hid a port's errors](bugs/input-2-alternating-collectors.md)
+- [input-3: the Kafka connector discarded its saved templates at a restart](bugs/input-3-kafka-drops-saved-templates.md)
+- [input-6: through Kafka, a rebooted sFlow switch lost most of its records](bugs/input-6-sflow-reboot-through-kafka.md)
+- [input-7, retest-6: one scrape of a lowered speed raised an alarm](bugs/input-7-copied-speed.md)
+- [input-8: the LLDP import kept a cable whose port heard another switch](bugs/input-8-recabled-port.md)
+- [input-9: an sFlow switch that rebooted during an outage of the cluster lost records](bugs/input-9-sflow-reboot-in-an-outage.md)
 - [Misstated scales, vendor counters and new racks had no safe side](bugs/inputs-without-a-safe-side.md)
 - [Bugs between the redesigns](bugs/integration-of-the-redesigns.md)
 - [An outage of an hour removed a valid sampling interval](bugs/interval-lost-in-outage.md)
 - [known-1: an sFlow datagram could count twice after its agent's restart](bugs/known-1-late-sflow-copy.md)
+- [known-11: a running relay decoded data with a template that its exporter had replaced](bugs/known-11-missed-template.md)
+- [known-12: congestion of a usually busy link raised an alarm if all speeds were misstated](bugs/known-12-misstated-scale.md)
+- [known-16: congestion by flows with an outside address raised an alarm](bugs/known-16-outside-load.md)
+- [known-17: A link with contradictory events left other switches' routes over it known](bugs/known-17-doubtful-link.md)
+- [known-19: Routes were unknown after another writer had taken a feed back](bugs/known-19-rewound-feed.md)
 - [known-2: reordered sFlow datagrams were refused as copies](bugs/known-2-reordered-sflow-refused.md)
+- [known-20: coverage was too high in a cluster's first 10 s](bugs/known-20-first-windows.md)
+- [known-21: congestion by a silent rack raised an alarm elsewhere](bugs/known-21-silent-rack-hides-load.md)
+- [known-22: after a step fails even without records, digests differ from those of `analyze`](bugs/known-22-digests-after-a-reset.md)
 - [known-23: `explain` and `doctor` misled](bugs/known-23-explain-and-doctor.md)
 - [known-24: four reasons named the wrong cause](bugs/known-24-misleading-reasons.md)
+- [known-25: a drain that only avoided a fault elsewhere was `recovered`](bugs/known-25-recovery-without-location.md)
+- [known-26: a repaired link kept its alarm during congestion](bugs/known-26-alarm-behind-congestion.md)
+- [known-28: an owner held over twice its buffer](bugs/known-28-buffer-overrun.md)
+- [known-29: a backlog in Kafka delayed new faults without a limit](bugs/known-29-kafka-backlog.md)
+- [known-31: under overload, some faults are named after 120 s](bugs/known-31-late-naming-under-overload.md)
+- [known-36: A cluster that had never received a route published nothing](bugs/known-36-cluster-without-routes.md)
+- [known-37: a new disk waited for messages that nobody had acknowledged](bugs/known-37-open-window-keeps-disk-unready.md)
+- [known-4: the loss of one zone's disks lost acknowledged raw records](bugs/known-4-zone-loss.md)
+- [known-44: a shaper on one interface of a host raised an alarm](bugs/known-44-interface-shaper.md)
+- [known-5: a majority of rolled-back disks continues from the copies](bugs/known-5-rolled-back-majority.md)
+- [known-51: a host's cable that was lossy from the start was never named](bugs/known-51-cable-faulty-from-the-start.md)
+- [known-53: a distant drain got a healthy bundle member an advisory](bugs/known-53-member-after-distant-drain.md)
+- [known-6: an analyzer with corrupt records stayed ready](bugs/known-6-unread-corruption.md)
+- [known-8: `routes export` reached back only an hour](bugs/known-8-export-of-archived-routes.md)
+- [known-8: a full spool deleted the records of skipped windows without a word](bugs/known-8-full-spool.md)
+- [known-9: the records of a lagging Kafka topic were refused as late](bugs/known-9-lagging-kafka-topic.md)
 - [The status was `ok` while publication was 126 s behind](bugs/lagging-route-feed-status.md)
 - [Large cookies got 431, and an underscore in a receiver's host a wrong message (N8)](bugs/large-cookies-and-underscores.md)
+- [last-second-cut: loss that began in a window's last second left it complete](bugs/last-second-cut.md)
 - [A restart's full tables left the prefixes of a late link event](bugs/late-event-leaves-prefixes.md)
 - [One late link event made the watermark overtake a backlog](bugs/late-event-overtakes-backlog.md)
 - [Late events of a flapping port postponed timely link events](bugs/late-flaps-postpone-events.md)
@@ -348,6 +393,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A node without the last checkpoint was ready](bugs/lost-checkpoint-while-ready.md)
 - [Lost flows ended an advisory, or kept an alarm open](bugs/lost-flows-in-life-cycle.md)
 - [Coverage ignored the incast that a lost rack sent](bugs/lost-rack-that-sends-an-incast.md)
+- [maintained-partner: a healthy rack switch in maintenance hid loss on its partner's uplink](bugs/maintained-partner-hides-uplink-loss.md)
 - [Ten or more sequence counters in a stream looked like loss](bugs/many-template-counters.md)
 - [Of two clocks, the later one was the median](bugs/median-of-two-clocks.md)
 - [Three exports that hid faults passed `doctor` (detector E2, E4, E5)](bugs/misleading-exports.md)
@@ -385,6 +431,8 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [operator-8: after a restore, `backup` overwrote a newer backup](bugs/operator-8-backup-after-a-restore.md)
 - [operator-9: `WavelineRoutesUnknown` matched every healthy standby](bugs/operator-9-standby-fires-rule.md)
 - [A voter of a former pair admitted an empty disk](bugs/outdated-voter-admits-empty-disk.md)
+- [oversized-request: a client that writes before it reads missed the answer 413](bugs/oversized-request.md)
+- [partial-host-route: A route to a part of a host's prefix applied to the whole prefix](bugs/partial-host-route.md)
 - [A partly stored segment kept a new disk unready](bugs/partly-stored-segment-keeps-disk-unready.md)
 - [A new disk waited for a segment that no window needed](bugs/partly-stored-segment.md)
 - [A packet slightly longer than its original length ended a capture](bugs/pcap-original-length.md)
@@ -404,12 +452,21 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [recheck-6: `backup` replaced a symbolic link whose target was absent](bugs/recheck-6-dangling-link.md)
 - [recheck-7: `members verify` hid the readable segments behind a damaged header](bugs/recheck-7-verify-hides-readable-segments.md)
 - [Records without ports were traced unless they were first in their message](bugs/records-without-ports.md)
+- [recount-1 and recount-2: lower sequence numbers stopped decoding without a restart](bugs/recount-1-lower-numbers-without-a-restart.md)
+- [recount-3: one lossless switch with irregular numbers made every window incomplete](bugs/recount-3-irregular-numbers-count-as-loss.md)
+- [recount-4: a small sFlow fabric's noise was taken for a cut in the last second](bugs/recount-4-noise-taken-for-a-cut.md)
+- [recount-5: racks that missed whole flushes in a cluster's first 40 s left windows complete](bugs/recount-5-missed-flushes-in-a-new-cluster.md)
+- [recount-6: lost bursts of quiet sFlow ports leave windows complete](bugs/recount-6-lost-bursts-of-quiet-ports.md)
+- [recount-7: the window after a rate-limited sFlow surge is incomplete without loss](bugs/recount-7-drops-stated-after-a-surge.md)
 - [A reduced route watermark was acknowledged in full](bugs/reduced-last-watermark.md)
 - [A reduced port speed on a quiet link was named late or never](bugs/reduced-speed-on-quiet-link.md)
 - [redundant-feed-burst: a surviving feed left the prefixes of one that ended within a burst](bugs/redundant-feed-burst.md)
+- [refeed-4: the mute of a renamed link outlasted its repair](bugs/refeed-4-renamed-mute-outlasts-repair.md)
 - [A cut region lost its backlog if the attempt changed](bugs/region-cut-with-a-failover.md)
 - [A region that was cut off with its route feed lost its backlog](bugs/region-cut-with-its-route-feed.md)
 - [Counted batches got no answer after their shards had changed](bugs/regrouped-batches-need-index.md)
+- [rejudge-1: an incast ended the alarm of a link that stayed faulty](bugs/rejudge-1-incast-ends-alarm.md)
+- [rejudge-2: a partial blackhole on a host's cable got the other cable an alarm](bugs/rejudge-2-blackhole-blames-sibling-cable.md)
 - [relay-1: sFlow agents that restarted soon after their start lost most datagrams](bugs/relay-1-second-restart-refused.md)
 - [relay-10: a switch's sFlow drops were capped, so windows were complete at a true 82%](bugs/relay-10-drops-were-capped.md)
 - [relay-11: a relay restart discarded the templates of switches with a counter for each template](bugs/relay-11-restart-discards-templates.md)
@@ -436,18 +493,28 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [The documented topology change refused an events file that the live feed had accepted](bugs/replace-refuses-events.md)
 - [After a restore, the tables of `routes derive --replace` were not recognized](bugs/replacing-tables-after-restore.md)
 - [`replay` never ended if scheduled settings raised the route margin](bugs/replay-route-margin.md)
+- [replica-1, replica-2, replica-3: a rolling upgrade split the replicated state](bugs/replica-1-log-rules-before-the-last-upgrade.md)
+- [replica-5: after a restore on other machines, running relays lost their backlog](bugs/replica-5-serial-discovery.md)
+- [replica-6: the end of a twofold surge made a window without loss incomplete](bugs/replica-6-end-of-a-small-surge.md)
+- [Many cheap requests starved the analysis](bugs/request-flood-starves-analysis.md)
 - [A past switch outage made every restart of `routes derive --live` fail](bugs/restart-after-switch-outage.md)
 - [After a restart, an out-of-order link event never took effect](bugs/restart-loses-tied-event.md)
 - [A dead relay stopped publication during back-to-back restarts](bugs/restarted-leader-resets-sender-timeouts.md)
 - [A restated route could replace that of a later link event with the same time](bugs/restated-route-replaces-tied-event.md)
 - [After a restore, relays dropped the records of newer switches](bugs/restore-drops-newer-switches.md)
 - [A restore resolved the alerts of alarms that were still open](bugs/restore-resolved-open-alerts.md)
+- [Shutting down a flapping member raised an alarm on its sibling](bugs/resumed-flows-blame-sibling.md)
 - [A resumed leader was ready with old state](bugs/resumed-leader-is-ready.md)
+- [resumed-standby: Switches that a resumed standby had not stated stayed known](bugs/resumed-standby.md)
+- [retest-2: an event at a host made the drain of its cable `not_helped`](bugs/retest-2-event-at-the-drained-host.md)
+- [retest-4, retest-5: a faulty link was `verified`](bugs/retest-4-verified-without-evidence.md)
+- [retest-7: `members verify` kept failing after a restore with a lost blob](bugs/retest-7-verify-after-a-restore-with-lost-blobs.md)
 - [Retries to a rack without power counted as its lost records](bugs/retries-counted-as-lost-records.md)
 - [A switch that returned to the inventory had its former derived routes](bugs/returning-switch-keeps-routes.md)
 - [Review of the tests replaced since a09a53a7](bugs/review-of-replaced-tests.md)
 - [Tests that became weaker after the module move](bugs/review-of-tests-after-the-module-move.md)
 - [Review of the tests that changed before the release](bugs/review-of-tests-before-the-release.md)
+- [Review of the tests and promises that changed for analysis version 13](bugs/review-of-tests-changed-for-version-13.md)
 - [Review of the tests and promises that changed since a712c322](bugs/review-of-tests-changed-since-a712c322.md)
 - [The third site kept all shards after a cut had healed (cluster 26)](bugs/roles-after-a-healed-cut.md)
 - [A localizer that is slow from its start, and continual restarts](bugs/roles-and-timeouts.md)
@@ -481,6 +548,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [False alarms on healthy cables under packet sampling](bugs/sampled-false-alarms.md)
 - [A host's sFlow samples counted between its flow records](bugs/samples-between-slices.md)
 - [A backlog on lossy links between sites keeps publication behind](bugs/saturated-site-links.md)
+- [scheduled-maintenance: a grant ignored maintenance that was about to begin](bugs/scheduled-maintenance-ignored-by-grants.md)
 - [The founders of a grown cluster founded a second history](bugs/second-history-of-founders.md)
 - [second-redefinition: a stale copy won after two changes in 10 minutes](bugs/second-redefinition.md)
 - [A dead relay stopped publication for a whole rolling restart](bugs/sender-timeouts-in-short-attempts.md)
@@ -510,6 +578,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A slow service closed the alarm of a link that was still faulty](bugs/slow-service-closes-alarm.md)
 - [A slow spool disk lost records](bugs/slow-spool-disk.md)
 - [The slower of two derived feeds lost a link event](bugs/slower-feed-loses-tied-event.md)
+- [small-flushes: the window after an outage of small flushes can be incomplete without loss](bugs/small-flushes-counted-after-an-outage.md)
 - [`analyze` did not start with `-Xmx256m`](bugs/small-heap-start.md)
 - [Cluster 13: a relay did not know of datagrams lost at its sockets](bugs/socket-drops.md)
 - [After a restart within a burst of link events, watermarks confirmed stale routes for minutes](bugs/split-burst-confirms-stale-routes.md)
@@ -563,8 +632,10 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Independent faults on a switch's links got one advisory (detector G4, W67; partly fixed)](bugs/unlike-faults-on-one-switch.md)
 - [N9: a fault on a host's unlisted link alarmed its listed one](bugs/unlisted-host-link.md)
 - [A recovered owner kept its single shard](bugs/unmeasured-short-work.md)
+- [unreported-members: the last working member of a bundle was granted](bugs/unreported-members-last-member-granted.md)
 - [A stop lost messages beyond the spool's bound without a report](bugs/unreported-spool-loss.md)
 - [A switch with a constant defect lost its records after a relay's restart](bugs/unsampled-switch-loses-records.md)
+- [unstated-drops: an sFlow agent that began to drop most samples left a further window complete](bugs/unstated-drops.md)
 - [A flow with an untraceable ACK path counted against its data path](bugs/untraceable-ack-path.md)
 - [The upgrade from 236a423 closed alarms if timestamps were whole seconds](bugs/upgrade-with-whole-seconds.md)
 - [A zone cut during a rolling upgrade lost records (upgrade-zone-cut)](bugs/upgrade-zone-cut.md)
@@ -653,7 +724,9 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [W68: false alarms on host links (open)](bugs/w68-host-links.md)
 - [W68: the false alarms on host links in the weekly mix](bugs/w68-weekly-host-alarms.md)
 - [W69: one slow service got a `host_or_link` advisory](bugs/w69-slow-service-advisory.md)
+- [W69: a slow network stack raised a `latency` alarm](bugs/w69-slow-stack.md)
 - [W70: a drain was called safe on half of the load](bugs/w70-drain-load.md)
+- [W70: a wrong MTU and a starved traffic class raised alarms](bugs/w70-mtu-and-traffic-classes.md)
 - [W71: Alertmanager paged up to 5 minutes late](bugs/w71-late-pages.md)
 - [W72: a muted link was `healthy`](bugs/w72-muted-link-state.md)
 - [W73: old windows were presented as the present](bugs/w73-stale-windows.md)

@@ -7,3 +7,5 @@ Found by an independent model testing accuracy. Behind an opaque hash, a cable t
 **Fix.** A hash spreads ACKs as it spreads data, however unevenly. If a flow's data is known to cross the candidate, a rival on its ACK path is therefore bounded by twice the upper bound of its rate for data. The reported case gets its alarm after 70 s.
 
 **Tests.** `RedundantCablesTest.namesALossyCableIfOnlyAnotherBundleHasUnreportedMembers`, and its control `namesALossyCableBehindAnOpaqueHash`.
+
+**A regression of this fix.** The bound first applied to every alternative. With opaque hashes and two exchanged ifindexes, the fault then lost its `link_set`, which `StaleIfindexesCommandTest` showed. The bound rests on the alternative's counted data flows, which such an inventory makes wrong. It now applies only to redundant cables and to links in maintenance.

@@ -49,3 +49,7 @@ before. That is one run of 14 windows for each version, on a busy machine.
 
 The checkpoint has the new section `recent_loads`: 96 bytes for each rack and busy multihomed host, and 4 for each link between switches. After an upgrade,
 the load is unknown for the first four windows.
+
+## On an FRR fabric
+
+`bin/frr-fabric check-drains` ran twice at analysis version 13. It passed on cores that it had priority on. On a machine with more runnable threads than cores, the right drain was `not_helped`: 3.7% of the later flows were slow, against 0.0% in the other run. The machine's load is the probable cause, and was not confirmed.

@@ -440,6 +440,10 @@ public final class WindowEvidence {
     return sumBestPattern(logSums);
   }
 
+  boolean isRedundant() {
+    return observation.getTopology().isRedundantLink(link);
+  }
+
   private double[] listBandRates() {
     double[] bandRates = new double[BAND_COUNT];
     Arrays.setAll(bandRates, band -> observation.model().getBandRate(link, band));
