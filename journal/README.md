@@ -132,6 +132,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Held-out kinds of operations](decisions/unseen-kinds.md)
 - [The other disks are verified before one is replaced](decisions/verify-disks-before-a-replacement.md)
 - [VXLAN between switches](decisions/vxlan-between-switches.md)
+- [Where a window's time goes](decisions/where-the-time-goes.md)
 - [The fixed cost of a window](decisions/window-cost.md)
 - [From watermark to publication](decisions/window-latency.md)
 - [The cluster's side of work on arrival](decisions/work-on-arrival.md)
@@ -248,6 +249,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [detector-3: a lossy spine's advisory hid a second fault](bugs/detector-3-failing-spine-hides-link-fault.md)
 - [detector-4: one power cycle of a pausing host raised a `flapping` alarm](bugs/detector-4-power-cycle-raises-flapping.md)
 - [detector-5: an upgrade of a rack switch got its only uplink an alarm](bugs/detector-5-upgrade-blames-sole-uplink.md)
+- [detector-6: several blocking host cables got a rack's uplink an alarm](bugs/detector-6-blocking-cables-blame-uplink.md)
 - [A data race gave one window two digests](bugs/diagnostics-race.md)
 - [A window's digest depended on the timing of the localizer's threads](bugs/diagnostics-read-changing-alarms.md)
 - [`doctor --relay` passed a relay that had stopped working](bugs/doctor-passes-failed-relay.md)

@@ -37,7 +37,9 @@ class GoldenDigestTest {
           11,
           "60f71cdde644f8d7176198425ee20783",
           12,
-          "20ceb94dde517e572ba89695622dbac5");
+          "20ceb94dde517e572ba89695622dbac5",
+          13,
+          "98667a9b58884f525e091acccea0a53b");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
