@@ -17,29 +17,18 @@ import org.junit.jupiter.api.Test;
 class GoldenDigestTest {
   /** The entry of a released version changes only together with the inputs below. */
   private static final Map<Integer, String> DIGEST_BY_VERSION =
-      Map.of(
-          3,
-          "b7e0fb51a77d99d13cef344a52dc494f",
-          4,
-          "de0bcc32d126cbdb257a67a0f2c2d0ad",
-          5,
-          "5bd3f564fa0e0852f7b569f094753d80",
-          6,
-          "b31d78bb03cfad65620f0091b495b584",
-          7,
-          "f7049b1e771cb3e3bde61e3c5ad8e294",
-          8,
-          "d009d05e74ed23d40ddb51ab097ce968",
-          9,
-          "cbcf109aeb70fdf1c0201ea5b92a620c",
-          10,
-          "2953bb894f8f8f50d8c0f2e7c025da67",
-          11,
-          "60f71cdde644f8d7176198425ee20783",
-          12,
-          "20ceb94dde517e572ba89695622dbac5",
-          13,
-          "98667a9b58884f525e091acccea0a53b");
+      Map.ofEntries(
+          Map.entry(3, "b7e0fb51a77d99d13cef344a52dc494f"),
+          Map.entry(4, "de0bcc32d126cbdb257a67a0f2c2d0ad"),
+          Map.entry(5, "5bd3f564fa0e0852f7b569f094753d80"),
+          Map.entry(6, "b31d78bb03cfad65620f0091b495b584"),
+          Map.entry(7, "f7049b1e771cb3e3bde61e3c5ad8e294"),
+          Map.entry(8, "d009d05e74ed23d40ddb51ab097ce968"),
+          Map.entry(9, "cbcf109aeb70fdf1c0201ea5b92a620c"),
+          Map.entry(10, "2953bb894f8f8f50d8c0f2e7c025da67"),
+          Map.entry(11, "60f71cdde644f8d7176198425ee20783"),
+          Map.entry(12, "20ceb94dde517e572ba89695622dbac5"),
+          Map.entry(13, "98667a9b58884f525e091acccea0a53b"));
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
