@@ -259,6 +259,13 @@ class StaleTemplateTest {
     assertThat(sink.records).hasSize(2);
   }
 
+  @Test
+  void netflow9RebootIsNoWrapAlthoughItsNumbersFitOne() {
+    sendNetflow9(0, 9_000_000, (1 << 20) - 5, concat(buildNetflow9Template(256, FIELDS), DATA));
+    sendNetflow9(30, 20_000, 1, DATA);
+    assertThat(sink.records).hasSize(1);
+  }
+
   /** The lost datagram, number 2, has exchanged the addresses of the template. */
   @Test
   @ExpectedFailure(bug = "known-11", message = "records decoded with the former template")

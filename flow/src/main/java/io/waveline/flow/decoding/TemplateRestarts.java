@@ -60,7 +60,8 @@ final class TemplateRestarts {
       }
     }
     long pauseSeconds = exportSecond - (previous >>> Integer.SIZE);
-    if (isFarBelow(sequence, (int) previous)
+    // An uptime that began in the pause tells a reboot from a wrap.
+    if ((uptimeMs > 0 ? hasFallen(sequence, (int) previous) : isFarBelow(sequence, (int) previous))
         && pauseSeconds >= MIN_PAUSE_SECONDS
         && uptimeMs / 1000 <= pauseSeconds + MIN_PAUSE_SECONDS
         && !interleavedKeys.contains(key)
@@ -71,8 +72,11 @@ final class TemplateRestarts {
   }
 
   private static boolean isFarBelow(int sequence, int other) {
+    return hasFallen(sequence, other) && !isWrap(sequence, other);
+  }
+
+  private static boolean hasFallen(int sequence, int other) {
     return Integer.compareUnsigned(sequence, other) < 0
-        && !isWrap(sequence, other)
         && !SampleSources.isReordered(sequence, other);
   }
 
