@@ -180,6 +180,9 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [After a backward clock step in an outage, a relay forwarded its old watermark](bugs/clock-step-during-an-outage.md)
 - [A short clock step postponed all route changes](bugs/clock-step-postpones-routes.md)
 - [A receiver that caught up paged for closed alarms](bugs/closed-alarms-paged.md)
+- [closing-1: a two-way partial blackhole gets a host's healthy cable an alarm](bugs/closing-1-healthy-cable-alarmed.md)
+- [closing-2, closing-3: a stop of a switch and a fault of its only uplink are still confused](bugs/closing-2-only-uplink.md)
+- [closing-4: a healthy uplink in maintenance hides a one-way fault of another](bugs/closing-4-maintained-uplink-hides-fault.md)
 - [cluster-1: a single analyzer's stalled disk expired healthy route feeds](bugs/cluster-1-stalled-disk-expires-feeds.md)
 - [cluster-2: one failed read made a relay discard an intact spool file](bugs/cluster-2-spool-read-error.md)
 - [cluster-3: an embedded relay filled its analyzer's disk, and the cluster deadlocked](bugs/cluster-3-embedded-spool-fills-disk.md)
@@ -296,6 +299,10 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [feeds-5: A moved switch stayed unknown although its restarted feed sent its table](bugs/feeds-5-corrected-feed-stays-unknown.md)
 - [feeds-6: After a restore, a resumed `routes send` withdrew routes in force](bugs/feeds-6-restore-after-resume-withdraws-routes.md)
 - [feeds-7: One change before a restarted feed's snapshot left the outage known](bugs/feeds-7-restarted-feed-leaves-gap-known.md)
+- [final-1: a reboot just below a power of two passed for a wrap](bugs/final-1-reboot-taken-for-a-wrap.md)
+- [final-2: `paths` omits the route to a part of a host's prefix](bugs/final-2-paths-omit-divided-prefix.md)
+- [final-3: a rename ends the mute of an intermittent fault](bugs/final-3-rename-ends-mute-early.md)
+- [final-4: shared variation of the traffic is taken for a cut](bugs/final-4-shared-noise-taken-for-a-cut.md)
 - [A relay's first late messages went unreported](bugs/first-refusals-unreported.md)
 - [One flapping rack uplink stalled publication on the largest fabric](bugs/flapping-uplink.md)
 - [`alarms --follow` omitted the alarms of a cluster that was founded anew](bugs/follow-after-new-founding.md)
