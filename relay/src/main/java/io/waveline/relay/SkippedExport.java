@@ -11,6 +11,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,8 @@ public final class SkippedExport {
           dataDirectory + ": has no " + Relay.STATUS_FILE + "; expected a relay's data directory");
     }
     SkippedExport export = new SkippedExport(writer, warnings);
-    for (SkippedArchive.Entry entry : SkippedArchive.listEntries(new FileDisk(dataDirectory))) {
+    List<SkippedArchive.Entry> entries = SkippedArchive.listEntries(new FileDisk(dataDirectory));
+    for (SkippedArchive.Entry entry : entries) {
       SkippedSpan span =
           new SkippedSpan(
               Math.max(range.startMs(), entry.span().startMs()),
@@ -41,6 +44,26 @@ public final class SkippedExport {
       if (span.startMs() < span.endMs()) {
         export.copyFile(dataDirectory.resolve(entry.path()), span);
       }
+    }
+    // The files are numbered from 0, and deleted in that order.
+    if (writer.getRecordCount() > 0 && entries.getFirst().number() > 0) {
+      export.warnOfDeletion(dataDirectory.resolve(entries.getFirst().path()), range);
+    }
+  }
+
+  private void warnOfDeletion(Path oldestFile, SkippedSpan range) throws IOException {
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(oldestFile))) {
+      SpoolChunk chunk = SpoolChunk.readNext(input);
+      while (chunk != null && chunk.messageCount() == 0) {
+        chunk = SpoolChunk.readNext(input);
+      }
+      if (chunk != null && range.startMs() <= chunk.getLastExportTimeMs()) {
+        warnings.accept(
+            "records of skipped windows up to %s have been deleted; a larger max_spool_bytes keeps more"
+                .formatted(Instant.ofEpochMilli(chunk.getLastExportTimeMs())));
+      }
+    } catch (NoSuchFileException | CorruptChunkException _) {
+      // copyFile has reported this if the file is in the range.
     }
   }
 

@@ -15,6 +15,7 @@ import io.waveline.runtime.system.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -65,7 +66,26 @@ class SkippedArchiveTest {
     }
 
     assertThat(spool.getDroppedBytes()).isZero();
-    assertThat(exportSeconds()).doesNotContain(10L).endsWith(189L);
+    List<Long> seconds = exportSeconds();
+    assertThat(seconds).doesNotContain(10L).endsWith(189L);
+    assertThat(warnings)
+        .singleElement()
+        .asString()
+        .contains(
+            "up to %s have been deleted".formatted(Instant.ofEpochSecond(seconds.getFirst())));
+  }
+
+  @Test
+  void deletesNoSkippedMessageBeforeTheBoundIsReached() throws IOException {
+    archiveSpan();
+    Spool spool = openSpool();
+    long archivedBytes = spool.getArchivedBytes();
+
+    for (int second = 250; spool.getArchivedBytes() == archivedBytes; second++) {
+      appendSeconds(spool, second, second + 1);
+    }
+
+    assertThat(spool.getSizeBytes() + archivedBytes).isGreaterThan(MAX_BYTES);
   }
 
   /** The skipped and the unsent messages together exceed {@link #MAX_BYTES}. */
