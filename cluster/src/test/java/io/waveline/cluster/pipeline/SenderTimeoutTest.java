@@ -2,6 +2,7 @@ package io.waveline.cluster.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.protocol.Frame;
 import java.util.ArrayList;
 import java.util.List;
@@ -221,6 +222,69 @@ class SenderTimeoutTest {
     cluster.waitUntil(successor::isResolved);
 
     assertThat(successor.getOutcomeCounts()).isEqualTo(Map.of(Frame.Outcome.ACKED, 6 * 32));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheExtendedTimeoutsOfAStoppedSenderAcrossAFailover(boolean areAllNodesRestarted) {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender relay = cluster.startSender("relay", 0, 32);
+    TestSender connector = startConnector(cluster, relay);
+    cluster.simulation.getMachine("connector").kill();
+    for (int id : areAllNodesRestarted ? List.of(0, 1, 2) : List.of(cluster.getLocalizerId())) {
+      cluster.getMachine(id).kill();
+      cluster.startNode(id);
+    }
+    relay.sendWindows(1, 7);
+    cluster.simulation.runFor(30_000);
+
+    TestSender successor = cluster.startSender("connector", 32, 64);
+    successor.sender.extendTimeouts();
+    successor.sender.replaceSender(connector.sender.getSenderId());
+    successor.sendWindows(1, 7);
+    cluster.waitUntil(successor::isResolved);
+
+    assertThat(successor.getOutcomeCounts()).isEqualTo(Map.of(Frame.Outcome.ACKED, 6 * 32));
+    assertThat(cluster.getAnalyzer(0).getState().getSenders()).hasSize(2);
+  }
+
+  @Test
+  void stopsWaitingForADeadSenderWithExtendedTimeoutsDespiteFrequentFailovers() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender relay = cluster.startSender("relay", 0, 32);
+    startConnector(cluster, relay);
+    cluster.simulation.getMachine("connector").kill();
+    relay.sendWindows(1, 3);
+
+    long deadlineMs = cluster.simulation.getNowMs() + 90_000;
+    for (int id = 0;
+        cluster.simulation.getNowMs() < deadlineMs && !relay.isResolved();
+        id = (id + 1) % 3) {
+      cluster.getMachine(id).kill();
+      cluster.startNode(id);
+      cluster.waitUntil(cluster.getAnalyzer(id)::isReady);
+      cluster.simulation.runFor(4_000);
+    }
+
+    assertThat(relay.getOutcomeCounts()).isEqualTo(Map.of(Frame.Outcome.ACKED, 3 * 32));
+  }
+
+  /** Until the lag ends, this has the inputs of the next test, in which it never does. */
+  @Test
+  @ExpectedFailure(bug = "known-9", message = "outcomes of the lagging topic")
+  void countsTheBacklogOfASenderWithExtendedTimeoutsThatLagsByTwoMinutes() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender relay = cluster.startSender("relay", 0, 32);
+    TestSender connector = startConnector(cluster, relay);
+
+    relay.sendWindows(1, 3);
+    cluster.simulation.runFor(120_000);
+    connector.sendWindows(1, 3);
+    cluster.waitUntil(connector::isResolved);
+
+    assertThat(connector.getOutcomeCounts())
+        .as("outcomes of the lagging topic")
+        .isEqualTo(Map.of(Frame.Outcome.ACKED, 3 * 32));
   }
 
   @ParameterizedTest

@@ -11,9 +11,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +52,9 @@ public final class SenderTracker {
 
   /** With half credit for the advance, a sender that is far behind must reach 8/7 of real time. */
   private static final int CATCH_UP_CREDIT_FACTOR = 3;
+
+  /** In a logged registration, it follows the id of a sender with extended timeouts. */
+  private static final String EXTENDED_SUFFIX = "-extended";
 
   private static final class Sender {
     long firstWindowMs = NO_TIME;
@@ -130,15 +135,21 @@ public final class SenderTracker {
     this(attempt, registeredIds, senderDelays, DiscoveryTimer.Trigger.NONE);
   }
 
-  /** {@code registeredIds} are waited for although they have not been heard in this attempt. */
+  /** {@code registrations} are waited for although they have not been heard in this attempt. */
   SenderTracker(
       long attempt,
-      Collection<String> registeredIds,
+      Collection<String> registrations,
       List<SenderDelay> senderDelays,
       DiscoveryTimer.Trigger discoveryTrigger) {
     this.attempt = attempt;
     discovery = new DiscoveryTimer(discoveryTrigger, senderDelays);
-    registeredIds.forEach(id -> senders.put(id, new Sender()));
+    for (String registration : registrations) {
+      Sender sender = senders.computeIfAbsent(parseSenderId(registration), _ -> new Sender());
+      if (registration.endsWith(EXTENDED_SUFFIX)) {
+        sender.timeoutFactor = EXTENDED_TIMEOUT_FACTOR;
+      }
+    }
+    Set<String> registeredIds = Set.copyOf(senders.keySet());
     for (SenderDelay delay : senderDelays) {
       if (delay.senderId().equals(DiscoveryTimer.DELAY_ID)) {
         continue;
@@ -147,7 +158,8 @@ public final class SenderTracker {
       sender.expired = !registeredIds.contains(delay.senderId());
       sender.highestWatermarkMs = delay.highestWatermarkMs();
       // The report may be out of date, so a live sender gets time for a heartbeat.
-      sender.usedGraceMs = Math.min(delay.usedGraceMs(), GRACE_PERIOD_MS - LIVE_TIMEOUT_MS);
+      sender.usedGraceMs =
+          Math.min(delay.usedGraceMs(), GRACE_PERIOD_MS - LIVE_TIMEOUT_MS / sender.timeoutFactor);
       sender.extensionMs =
           Math.clamp(delay.stallMs() - (STALL_TIMEOUT_MS - LIVE_TIMEOUT_MS), 0, LIVE_TIMEOUT_MS);
       sender.stallMs = delay.stallMs() - sender.extensionMs;
@@ -401,14 +413,25 @@ public final class SenderTracker {
 
   /** Returns the senders that a successor of this localizer must wait for. */
   SortedSet<String> listRegisteredIds() {
-    SortedSet<String> ids = new TreeSet<>();
+    return listRegistrations().stream()
+        .map(SenderTracker::parseSenderId)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Like {@link #listRegisteredIds}, with a suffix for each sender that has extended timeouts. */
+  SortedSet<String> listRegistrations() {
+    SortedSet<String> registrations = new TreeSet<>();
     senders.forEach(
         (id, sender) -> {
           if (sender.isRegistered()) {
-            ids.add(id);
+            registrations.add(sender.timeoutFactor > 1 ? id + EXTENDED_SUFFIX : id);
           }
         });
-    return ids;
+    return registrations;
+  }
+
+  static String parseSenderId(String registration) {
+    return registration.replace(EXTENDED_SUFFIX, "");
   }
 
   /** Includes expired senders, or the next attempt would take them as new. */

@@ -37,6 +37,9 @@ public final class WindowScheduler {
   /** Lets all senders that were waiting for a new cluster register before its first window. */
   private static final long FIRST_WINDOW_DELAY_MS = 2_000;
 
+  /** An earlier localizer would take a registration with a suffix for another, silent sender. */
+  private static final int MIN_VERSION_WITH_LOGGED_TIMEOUTS = 14;
+
   private final NodeServices services;
   private final ClusterState state;
   private final TreeNode root;
@@ -189,7 +192,7 @@ public final class WindowScheduler {
    */
   public List<SenderDelay> listSenderDelays() {
     Set<String> unloggedIds = senders.listRegisteredIds();
-    unloggedIds.removeAll(state.getSenders());
+    state.getSenders().stream().map(SenderTracker::parseSenderId).forEach(unloggedIds::remove);
     return Stream.concat(senders.listSenderDelays().stream(), routeFeeds.listDelays())
         .filter(delay -> !unloggedIds.contains(delay.senderId()))
         .toList();
@@ -315,7 +318,10 @@ public final class WindowScheduler {
 
   /** Logs which senders are waited for, so that the next localizer waits for them too. */
   private void logSenderChanges() {
-    SortedSet<String> registeredIds = senders.listRegisteredIds();
+    SortedSet<String> registeredIds =
+        state.getLogVersion() >= MIN_VERSION_WITH_LOGGED_TIMEOUTS
+            ? senders.listRegistrations()
+            : senders.listRegisteredIds();
     for (String id : registeredIds) {
       if (!state.getSenders().contains(id)) {
         proposeSenderChange(id, new Command.RegisterSender(id));
