@@ -10,9 +10,26 @@
 as before, so no stored format changes. Nodes of earlier releases ignore the flag.
 
 **Remains.** A longer lag still loses the topic's records for that time. Windows are published in order and never revised, so the cluster either publishes without
-them or delays the other senders' faults beyond 120 s. A new attempt learns the flag from the next heartbeat, so a connector that is down during a failover gets only the rest of 10 s.
+them or delays the other senders' faults beyond 120 s.
 
 **Cost.** Beside other senders, a topic without a connector pauses publication once for 40 s instead of 10 s, and a topic that falls silent for 30 s instead of 12 s.
 
 **Tests.** `SenderTimeoutTest.countsTheBacklogOfAConnectedSenderThatLagsByThirtySeconds` and the three tests of extended timeouts after it.
 `ConnectKafkaCommandTest.statesALiveWatermarkOnlyOnceTheTopicHasRecentAndTimelyRecords` checks that the real connector sets the flag.
+
+## A failover, and records that nothing could read
+
+**Symptom.** A connector that was down during a failover or a restart of the analyzers lost its records after 10 s, not 40 s. No command could
+turn a topic's late or skipped records into a dataset.
+
+**Cause.** Only heartbeats carried the flag. `export-skipped` read only relays.
+
+**Fix.** From log version 14 on, the logged registration of such a sender ends in `-extended`. `export-skipped` takes the connector's configuration file, and
+reads any retained period of the topic through the connector's merger and admission.
+
+**Why a longer lag cannot count live.** A topic that returns after 120 s and one that never returns give the cluster the same inputs for those 120 s. In the second case, P4 requires
+the other senders' faults to be named by then, and a published window never changes. Any wait below 120 s only moves the limit.
+
+**Tests.** `SenderTimeoutTest.keepsTheExtendedTimeoutsOfAStoppedSenderAcrossAFailover` failed before, and
+`stopsWaitingForADeadSenderWithExtendedTimeoutsDespiteFrequentFailovers` checks the opposite error. `ConnectKafkaCommandTest.publishesTheOfflineResultsAcrossKillsAndRebalances`
+exports a real broker's topic, and gets the digests of the captures. `SenderTimeoutTest.countsTheBacklogOfASenderWithExtendedTimeoutsThatLagsByTwoMinutes` is expected to fail.

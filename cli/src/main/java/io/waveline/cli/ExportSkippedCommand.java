@@ -3,6 +3,9 @@ package io.waveline.cli;
 import io.waveline.common.FileChecks;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Windows;
+import io.waveline.common.Yaml;
+import io.waveline.connectors.kafka.KafkaConfig;
+import io.waveline.connectors.kafka.TopicExport;
 import io.waveline.flow.MessageFile;
 import io.waveline.protocol.SkippedSpan;
 import io.waveline.relay.SkippedExport;
@@ -21,14 +24,16 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "export-skipped",
-    description = "Copies the records of skipped windows from a relay into a file for analyze.")
+    description =
+        "Copies the records of skipped windows from a relay or a Kafka topic into a file for analyze.")
 final class ExportSkippedCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
   @Parameters(
-      paramLabel = "DIR",
-      description = "The relay's data directory. The relay may be running.")
-  private Path dataDirectory;
+      paramLabel = "SOURCE",
+      description =
+          "A relay's data directory, or the YAML file of connect kafka. Either may be running. A topic needs --from, and yields all records of the period.")
+  private Path source;
 
   @Option(
       names = "--output",
@@ -61,6 +66,10 @@ final class ExportSkippedCommand implements Callable<Integer> {
     if (range.startMs() >= range.endMs()) {
       throw new InvalidInputException("--to must be later than --from, got " + toTime);
     }
+    boolean isTopic = FileChecks.isRegularFile(source);
+    if (isTopic && fromTime == null) {
+      throw new InvalidInputException("--from is required for the Kafka topic of " + source);
+    }
     if (!outputFile.toString().endsWith(MessageFile.SUFFIX)) {
       throw new InvalidInputException(
           "--output must end in " + MessageFile.SUFFIX + ", got " + outputFile);
@@ -72,11 +81,16 @@ final class ExportSkippedCommand implements Callable<Integer> {
     Path directory = Files.createDirectories(outputFile.toAbsolutePath().resolveSibling(""));
     Path temporaryFile = directory.resolve("." + outputFile.getFileName() + ".tmp");
     try (MessageFile.Writer writer = new MessageFile.Writer(temporaryFile)) {
-      SkippedExport.copyMessages(dataDirectory, range, writer, this::printWarning);
+      if (isTopic) {
+        TopicExport.copyMessages(
+            Yaml.readFile(source, KafkaConfig.class), source, range, writer, this::printWarning);
+      } else {
+        SkippedExport.copyMessages(source, range, writer, this::printWarning);
+      }
       if (writer.getRecordCount() == 0) {
         throw new IOException(
-            dataDirectory
-                + ": the relay has no skipped records"
+            source
+                + (isTopic ? ": the topic has no records" : ": the relay has no skipped records")
                 + (fromTime == null && toTime == null ? "" : " in this period"));
       }
       if (writer.getLateMessageCount() > 0) {

@@ -43,7 +43,7 @@ final class BacklogSeeker {
     seekAtMs = Long.MAX_VALUE;
     Map<TopicPartition, Long> targetOffsets;
     try {
-      targetOffsets = findOffsets(targetMs);
+      targetOffsets = findOffsets(consumer, targetMs, TIMEOUT);
       if (targetOffsets.entrySet().stream()
           .allMatch(entry -> entry.getValue() <= consumer.position(entry.getKey(), TIMEOUT))) {
         return Optional.empty();
@@ -59,14 +59,15 @@ final class BacklogSeeker {
   }
 
   /** Returns each partition's first offset with a timestamp from {@code timeMs} on, or its end. */
-  private Map<TopicPartition, Long> findOffsets(long timeMs) {
+  static Map<TopicPartition, Long> findOffsets(
+      Consumer<?, ?> consumer, long timeMs, Duration timeout) {
     // A record that is written between the two requests must not precede the end.
-    Map<TopicPartition, Long> endOffsets = consumer.endOffsets(consumer.assignment(), TIMEOUT);
+    Map<TopicPartition, Long> endOffsets = consumer.endOffsets(consumer.assignment(), timeout);
     Map<TopicPartition, OffsetAndTimestamp> found =
         consumer.offsetsForTimes(
             endOffsets.keySet().stream()
                 .collect(Collectors.toMap(partition -> partition, _ -> timeMs)),
-            TIMEOUT);
+            timeout);
     return endOffsets.entrySet().stream()
         .collect(
             Collectors.toMap(

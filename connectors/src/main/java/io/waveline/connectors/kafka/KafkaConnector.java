@@ -45,7 +45,7 @@ public final class KafkaConnector implements Closeable {
    * The session timeout is the lowest that brokers allow by default, so that a standby takes over
    * soon.
    */
-  private static final Map<String, Object> DEFAULT_PROPERTIES =
+  static final Map<String, Object> DEFAULT_PROPERTIES =
       Map.of(
           "session.timeout.ms",
           6_000,
@@ -95,15 +95,19 @@ public final class KafkaConnector implements Closeable {
     } catch (CancellationException _) {
       // close() has ended a wait for the cluster.
     } catch (KafkaException failure) {
-      throw new IOException(
-          "Kafka: "
-              + Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
-                  .map(Throwable::getMessage)
-                  .collect(Collectors.joining(": ")),
-          failure);
+      throw wrapFailure(failure);
     } finally {
       stopped.countDown();
     }
+  }
+
+  static IOException wrapFailure(KafkaException failure) {
+    return new IOException(
+        "Kafka: "
+            + Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                .map(Throwable::getMessage)
+                .collect(Collectors.joining(": ")),
+        failure);
   }
 
   public void collectMetrics(Metrics metrics) {

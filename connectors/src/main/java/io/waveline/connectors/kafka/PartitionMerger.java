@@ -99,6 +99,12 @@ final class PartitionMerger {
     getPartition(partitionIndex).buffer.setReadUntilUs(timeUs);
   }
 
+  /** Records that the partition gets no further record, so that no other waits for it. */
+  void finishPartition(int partitionIndex) {
+    setReadUntilUs(partitionIndex, Long.MAX_VALUE);
+    getPartition(partitionIndex).isIdle = true;
+  }
+
   /** Sets the cluster's history, for the lease tokens of the datagrams that are released. */
   void setHistoryId(long historyId) {
     this.historyId = historyId;

@@ -26,9 +26,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -126,7 +128,53 @@ class ConnectKafkaCommandTest {
             .isEqualTo(expected);
         assertThat(client.getJsonLines("/api/v1/alarms", AlarmEvent.class)).hasSize(1);
       }
+      assertTopicIsExported(config, dataset, expected, admin);
     }
+  }
+
+  /** The later period has its templates only in the records before it. */
+  private void assertTopicIsExported(
+      Path config, Path dataset, List<WindowLine> expected, Admin admin) throws Exception {
+    Files.move(dataset.resolve("flows"), directory.resolve("captures"));
+    Path file = dataset.resolve("flows/topic.messages");
+    assertThat(runCommand(2, "export-skipped", config, "--output", file)).contains("--from");
+
+    assertThat(exportAndAnalyze(config, dataset, expected)).isEqualTo(expected);
+    List<WindowLine> period = expected.subList(5, 9);
+    assertThat(exportAndAnalyze(config, dataset, period))
+        .map(window -> List.of(window.startMs(), window.recordCount()))
+        .isEqualTo(
+            period.stream()
+                .map(window -> List.of(window.startMs(), window.recordCount()))
+                .toList());
+
+    admin
+        .deleteRecords(Map.of(new TopicPartition(TOPIC, 0), RecordsToDelete.beforeOffset(10)))
+        .all()
+        .get();
+    assertThat(runCommand(0, "export-skipped", config, "--output", file, "--from", 0))
+        .contains("has deleted the records of flows-v5-0 before offset 10");
+  }
+
+  private List<WindowLine> exportAndAnalyze(Path config, Path dataset, List<WindowLine> period)
+      throws IOException {
+    Path file = dataset.resolve("flows/topic.messages");
+    runCommand(
+        0,
+        "export-skipped",
+        config,
+        "--output",
+        file,
+        "--from",
+        period.getFirst().startMs(),
+        "--to",
+        period.getLast().endMs());
+    runCommand(0, "analyze", dataset, "--output", directory.resolve("exported"));
+    Files.delete(file);
+    return Json.MAPPER
+        .readerFor(WindowLine.class)
+        .<WindowLine>readValues(directory.resolve("exported/windows.jsonl"))
+        .readAll();
   }
 
   @Test
