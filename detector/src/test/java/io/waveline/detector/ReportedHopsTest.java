@@ -39,7 +39,26 @@ class ReportedHopsTest {
     return new ReportedHops(reports, contradictedSwitches, topology)
         .narrowWeights(
             new OutlierFlow(
-                7, source, destination, 0, 0, 3, 0, 0, 0, 0, 1, 1, 0, 0, 1, 1, 1, hops, weights));
+                7,
+                source,
+                destination,
+                null,
+                0,
+                0,
+                3,
+                0,
+                0,
+                0,
+                0,
+                1,
+                1,
+                0,
+                0,
+                1,
+                1,
+                1,
+                hops,
+                weights));
   }
 
   private int getHop(int rack, int spine, int channel) {

@@ -10,6 +10,7 @@ import io.waveline.fabric.forwarding.Ecmp;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +26,16 @@ final class ReroutedFlowsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void raisesNoAlarmForTheNewUplinkWhetherOrNotTheHashIsContradicted(boolean isReversed) {
+    assertOnlyTheDrainedUplinkHasAnAlarm(isReversed);
+  }
+
+  @Test
+  void tracesTheEarlierPathWithTheAddressesOfTheFlow() {
+    fabric.hasManagementAddresses = true;
+    assertOnlyTheDrainedUplinkHasAnAlarm(false);
+  }
+
+  private void assertOnlyTheDrainedUplinkHasAnAlarm(boolean isReversed) {
     fabric.reversedRack = isReversed ? RACK : -1;
     int faultyIndex = isReversed ? SPINE_COUNT - 1 - FAULTY_SPINE : FAULTY_SPINE;
     Predicate<TestFabric.Flow> hasMetFault =

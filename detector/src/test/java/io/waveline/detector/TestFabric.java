@@ -39,6 +39,7 @@ import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 
 /** A leaf-spine fabric with synthetic traffic, analyzed one window at a time. */
@@ -122,6 +123,9 @@ final class TestFabric {
   IntFunction<String> hostPortName = _ -> "";
 
   int hostLinkIdOffset;
+
+  /** Whether the inventory also gives each host a lower address, without routes or traffic. */
+  boolean hasManagementAddresses;
 
   final List<Maintenance> maintenance = new ArrayList<>();
   final List<Verdict> verdicts = new ArrayList<>();
@@ -524,7 +528,14 @@ final class TestFabric {
       }
     }
     for (int host = 0; host < RACK_COUNT * HOSTS_PER_RACK; host++) {
-      builder.addDevice(Device.ofHost("host" + host, "", getHostAddress(host)));
+      builder.addDevice(
+          Device.ofHost(
+              "host" + host,
+              "",
+              Stream.of(getHostAddress(host), IpAddress.ofIpv4((9 << 24) + host))
+                  .limit(hasManagementAddresses ? 2 : 1)
+                  .map(Prefix::ofAddress)
+                  .toList()));
       builder.addLink(
           new Link(
               "host" + (host + hostLinkIdOffset),

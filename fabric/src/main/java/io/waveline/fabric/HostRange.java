@@ -18,6 +18,16 @@ public record HostRange(IpAddress first, IpAddress last, int host) {
     return listRanges(topology, Set.of());
   }
 
+  /** Returns those of {@link #listRanges} that belong to device {@code host}. */
+  public static List<HostRange> listRangesOfHost(Topology topology, int host) {
+    List<Prefix> prefixes = topology.listPrefixes(host);
+    return prefixes.stream().allMatch(Prefix::isSingleAddress)
+        ? prefixes.stream()
+            .map(prefix -> new HostRange(prefix.address(), prefix.address(), host))
+            .toList()
+        : listRanges(topology).stream().filter(range -> range.host == host).toList();
+  }
+
   private static List<HostRange> listRanges(Topology topology, Set<Prefix> dividingPrefixes) {
     List<HostRange> nested = new ArrayList<>();
     for (Prefix prefix : dividingPrefixes) {

@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,10 @@ public final class Topology {
 
   private final int[] portIfindexes;
   private final AddressIndex hostIndex;
+
+  /** By host whose {@link Device#address} is in a longer prefix of another host. */
+  private final Map<Integer, IpAddress> substituteAddresses = new HashMap<>();
+
   private final AddressIndex switchIndex;
   private final Map<String, Integer> switchByName;
   private volatile @Nullable Map<String, Integer> hostByName;
@@ -126,10 +131,18 @@ public final class Topology {
         Arrays.stream(ports.indexes).map(link -> ifindexes[link] ^ Integer.MIN_VALUE).toArray();
     bundles = new Bundles(this);
     hostSwitches = new HostSwitches(this);
-    hostIndex =
-        hasHostPrefixes()
-            ? new RangeAddressIndex(HostRange.listRanges(this))
-            : new BlockAddressIndex(devices, switchCount, devices.length, this::getAttachmentGroup);
+    if (hasHostPrefixes()) {
+      List<HostRange> ranges = HostRange.listRanges(this);
+      hostIndex = new RangeAddressIndex(ranges);
+      for (HostRange range : ranges) {
+        if (findHost(Objects.requireNonNull(devices[range.host()].address())) != range.host()) {
+          substituteAddresses.putIfAbsent(range.host(), range.first());
+        }
+      }
+    } else {
+      hostIndex =
+          new BlockAddressIndex(devices, switchCount, devices.length, this::getAttachmentGroup);
+    }
     switchIndex = new BlockAddressIndex(devices, 0, switchCount, _ -> 0);
     switchByName = indexByName(0, switchCount, this::getDeviceName);
   }
@@ -228,6 +241,15 @@ public final class Topology {
   /** Returns the addresses and prefixes of device {@code host}, sorted. */
   public List<Prefix> listPrefixes(int host) {
     return hostPrefixes.listPrefixes(host - switchCount);
+  }
+
+  /**
+   * Returns an address for which {@link #findHost} gives device {@code host}, unless the longer
+   * prefixes of other hosts contain all of its addresses.
+   */
+  public IpAddress getHostAddress(int host) {
+    return substituteAddresses.getOrDefault(
+        host, Objects.requireNonNull(getDevice(host).address()));
   }
 
   /** Returns whether a switch has a {@link Device#getVtepAddress VTEP address}. */

@@ -58,6 +58,14 @@ final class BundledTopologyTest {
   }
 
   @Test
+  void givesAHostAnAddressOutsideTheLongerPrefixesOfOthers() {
+    Topology nested = parseTopology(DEVICES.replace("fd00:1::/64", "10.8.0.0/16"), LINKS);
+
+    assertThat(nested.getHostAddress(nested.findDevice("single"))).hasToString("10.8.1.0");
+    assertThat(nested.getHostAddress(nested.findDevice("dual"))).hasToString("10.0.0.1");
+  }
+
+  @Test
   void bundlesLinksWithOneLagOrOneHost() {
     Bundles bundles = topology.getBundles();
     assertThat(listIds(bundles.findEgressLinks(topology.findDevice("s1"), 501)))

@@ -135,6 +135,18 @@ final class BundledTracingTest {
         .hasMessageContaining("must have the same vtep_address");
   }
 
+  /** Otherwise the destination class of the VTEP would lie within that of the host. */
+  @Test
+  void refusesAVtepAddressWithinAHostsPrefix() {
+    Topology topology =
+        BundledTopologyTest.parseTopology(
+            BundledTopologyTest.DEVICES.replace("murmur3", "opaque"),
+            BundledTopologyTest.LINKS.replaceAll("D2,.*\\n", ""));
+
+    assertThatThrownBy(() -> createOverlay(topology, Map.of("t2", "10.8.0.200")))
+        .hasMessageContaining("vtep_address of 't2' is an address of a host");
+  }
+
   /** The host dual has 10.8.0.0/24. Its addresses outside the /28 may still take either uplink. */
   @Test
   void appliesARouteToAPartOfAHostsPrefixOnlyToThatPart() {

@@ -64,6 +64,20 @@ class PathsApiTest {
   }
 
   @Test
+  void listsTheLinksOfARouteToAPartOfAHostsPrefix() throws Exception {
+    cluster.sendRoutes(2, formatRoute(1, "spine", "10.0.2.96/28", "4"));
+    cluster.publishWindow(0, raise("down1"));
+    cluster.publishWindow(1);
+
+    assertThat(cluster.getLines("paths" + HOSTS))
+        .map(link -> link.get("link").asString() + " " + link.get("forward_share"))
+        .contains("down0 0.75", "down1 0.25");
+    assertThat(getConclusion(1)).startsWith("fault");
+    assertThat(cluster.getLines("paths?source=web&destination=10.0.2.7").toString())
+        .doesNotContain("down1");
+  }
+
+  @Test
   void reportsAnAlarmAtItsTimeAndFromItsOnset() throws Exception {
     cluster.sendRoutes(4);
     cluster.publishWindow(0, raise("down1"));

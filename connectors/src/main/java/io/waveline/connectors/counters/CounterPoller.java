@@ -4,7 +4,7 @@ import io.waveline.common.IpAddress;
 import io.waveline.connectors.ConcurrentRequests;
 import io.waveline.connectors.TopologySchedule;
 import io.waveline.connectors.counters.CounterSource.PortSample;
-import io.waveline.fabric.Device;
+import io.waveline.fabric.Topology;
 import io.waveline.flow.InterfaceCounters;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -127,9 +127,11 @@ final class CounterPoller {
       return Optional.empty();
     }
     ports.sort(Comparator.comparingInt(InterfaceCounters::ifindex));
-    Device device = resolver.getTopology().getDevice(index);
-    return Optional.of(
-        new DeviceSample(
-            Objects.requireNonNull(device.address()), device.isHost(), first.timeMs(), ports));
+    Topology topology = resolver.getTopology();
+    IpAddress address =
+        topology.isHost(index)
+            ? topology.getHostAddress(index)
+            : Objects.requireNonNull(topology.getDevice(index).address());
+    return Optional.of(new DeviceSample(address, topology.isHost(index), first.timeMs(), ports));
   }
 }

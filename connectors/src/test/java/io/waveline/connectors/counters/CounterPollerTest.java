@@ -35,6 +35,8 @@ class CounterPollerTest {
           numbered,host,r,10.0.0.1,,,,
           repeated,host,r,10.0.0.2,,,,
           unnamed,host,r,10.0.0.3,,,,
+          outer,host,r,10.0.0.4/30,,,,
+          inner,host,r,10.0.0.4,,,,
           """
               .getBytes(StandardCharsets.UTF_8),
           """
@@ -46,6 +48,8 @@ class CounterPollerTest {
           repeated0,repeated,1,leaf,3,25,eth0,swp3
           repeated1,repeated,1,leaf,4,25,eth1,swp4
           unnamed0,unnamed,2,leaf,5,25,,swp5
+          outer0,outer,1,leaf,6,25,eth0,swp6
+          inner0,inner,1,leaf,7,25,eth0,swp7
           """
               .getBytes(StandardCharsets.UTF_8));
 
@@ -66,6 +70,13 @@ class CounterPollerTest {
         .containsExactlyInAnyOrder("numbered0=2", "numbered1=3", "unnamed0=4");
     assertThat(snmp.addSample("numbered", "2", "", 5).pollSamples()).isEmpty();
     assertThat(warnings).singleElement().asString().contains("'numbered' has no port");
+  }
+
+  @Test
+  void keepsTheCountersOfAHostWhosePrefixBeginsWithAnotherHostsAddress() throws IOException {
+    node.addSample("outer", "", "eth0", 1).addSample("inner", "", "eth0", 2);
+
+    assertThat(node.pollSamples()).containsExactlyInAnyOrder("outer0=1", "inner0=2");
   }
 
   @Test

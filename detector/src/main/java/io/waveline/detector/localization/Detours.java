@@ -157,7 +157,7 @@ final class Detours {
     FlowKey key = passage.key;
     return new FlowKey(
         key.source(),
-        hasAnyDestination ? PossiblePaths.getAddress(topology, host) : key.destination(),
+        hasAnyDestination ? topology.getHostAddress(host) : key.destination(),
         hash >>> Short.SIZE,
         key.destinationPort(),
         key.protocol());

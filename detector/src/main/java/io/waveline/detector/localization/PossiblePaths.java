@@ -1,6 +1,5 @@
 package io.waveline.detector.localization;
 
-import io.waveline.common.IpAddress;
 import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.localization.WindowEvidence.SlowFlow;
 import io.waveline.detector.rounds.LinkRows;
@@ -13,7 +12,6 @@ import io.waveline.fabric.tracing.Tracer;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -137,17 +135,16 @@ final class PossiblePaths {
         .hops();
   }
 
-  /** Returns the key of the flow's data, taken to be TCP between the hosts' own addresses. */
+  /** Returns the key of the flow's data, taken to be TCP. */
   static FlowKey createKey(OutlierFlow record, Topology topology) {
+    OutlierFlow.Addresses addresses = record.addresses();
     return new FlowKey(
-        getAddress(topology, record.sourceHost()),
-        getAddress(topology, record.destinationHost()),
+        addresses == null ? topology.getHostAddress(record.sourceHost()) : addresses.source(),
+        addresses == null
+            ? topology.getHostAddress(record.destinationHost())
+            : addresses.destination(),
         record.ports() >>> Short.SIZE,
         record.ports() & 0xffff,
         TCP_PROTOCOL);
-  }
-
-  static IpAddress getAddress(Topology topology, int host) {
-    return Objects.requireNonNull(topology.getDevice(host).address(), "a host has no address");
   }
 }

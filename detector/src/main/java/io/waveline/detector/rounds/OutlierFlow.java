@@ -2,13 +2,16 @@ package io.waveline.detector.rounds;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.IpAddress;
 import io.waveline.detector.scoring.Severity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An outlier record, or one that a {@link SampleRequest} asks for, with its paths. Source and
  * destination are those of the flow's data, also when the record describes its ACKs.
  *
  * @param hash of the flow's addresses and ports, below {@link #HASH_RANGE}
+ * @param addresses null if each host of the topology has one address
  * @param ports the source port in the high half and the destination port in the low half
  * @param depthBins the distance below its peers' median throughput, in quarters of an octave
  * @param groupKey the peer group of the record's size class
@@ -22,6 +25,7 @@ public record OutlierFlow(
     int hash,
     int sourceHost,
     int destinationHost,
+    @Nullable Addresses addresses,
     int ports,
     int servicePort,
     int level,
@@ -55,7 +59,13 @@ public record OutlierFlow(
 
   public static final int SYN = 1 << 6;
 
+  /** Only in the encoding: the addresses follow the flags. */
+  private static final int HAS_ADDRESSES = 1 << 7;
+
   private static final int TYPICAL_ENCODED_BYTES = 128;
+
+  /** The addresses of the flow's data. */
+  public record Addresses(IpAddress source, IpAddress destination) {}
 
   public boolean hasFlag(int flag) {
     return (flags & flag) != 0;
@@ -84,6 +94,7 @@ public record OutlierFlow(
         hash,
         sourceHost,
         destinationHost,
+        addresses,
         ports,
         servicePort,
         level,
@@ -118,7 +129,12 @@ public record OutlierFlow(
     writer
         .writeByte(level)
         .writeByte(depthBins)
-        .writeByte(flags)
+        .writeByte(addresses == null ? flags : flags | HAS_ADDRESSES);
+    if (addresses != null) {
+      writeAddress(addresses.source, writer);
+      writeAddress(addresses.destination, writer);
+    }
+    writer
         .writeSignedVarLong(groupKey)
         .writeSignedVarLong(correction)
         .writeVarLong(resolutionUs)
@@ -144,7 +160,10 @@ public record OutlierFlow(
     int servicePort = reader.readVarInt();
     int level = reader.readByte();
     int depthBins = reader.readByte();
-    int flags = reader.readByte();
+    int encodedFlags = reader.readByte() & 0xff;
+    int flags = encodedFlags & ~HAS_ADDRESSES;
+    Addresses addresses =
+        flags == encodedFlags ? null : new Addresses(readAddress(reader), readAddress(reader));
     long groupKey = reader.readSignedVarLong();
     int correction = (int) reader.readSignedVarLong();
     int resolutionUs = reader.readVarInt();
@@ -164,6 +183,7 @@ public record OutlierFlow(
         hash,
         sourceHost,
         destinationHost,
+        addresses,
         ports,
         servicePort,
         level,
@@ -180,5 +200,13 @@ public record OutlierFlow(
         samplingInterval,
         hops,
         weights);
+  }
+
+  private static void writeAddress(IpAddress address, BinaryWriter writer) {
+    writer.writeVarLong(address.high()).writeVarLong(address.low());
+  }
+
+  private static IpAddress readAddress(BinaryReader reader) {
+    return new IpAddress(reader.readVarLong(), reader.readVarLong());
   }
 }

@@ -19,9 +19,9 @@ public final class CounterPool {
   private final Deque<Deque<OutlierStore.Page>> idlePages = new ConcurrentLinkedDeque<>();
 
   /** The stores of abandoned workers leave this map when they are collected. */
-  private final Map<OutlierStore, Integer> pageCounts = new WeakHashMap<>();
+  private final Map<OutlierStore, Long> reservedBytes = new WeakHashMap<>();
 
-  private final long maxPageCount;
+  private final long maxRetainedBytes;
 
   final TracerPool tracers = new TracerPool();
 
@@ -35,7 +35,7 @@ public final class CounterPool {
    * scans its messages again in the evidence round. Its answers stay the same.
    */
   public CounterPool(long maxRetainedBytes) {
-    maxPageCount = maxRetainedBytes / OutlierStore.PAGE_BYTES;
+    this.maxRetainedBytes = maxRetainedBytes;
   }
 
   /** Returns a zeroed array of at least {@code wordCount} elements. */
@@ -57,19 +57,19 @@ public final class CounterPool {
     return Objects.requireNonNullElseGet(idlePages.poll(), ArrayDeque::new);
   }
 
-  /** Lets {@code store} keep {@code pageCount} pages, or returns false and counts none for it. */
-  synchronized boolean reservePages(OutlierStore store, int pageCount) {
-    pageCounts.remove(store);
-    if (pageCounts.values().stream().mapToLong(Integer::longValue).sum() + pageCount
-        > maxPageCount) {
+  /** Lets {@code store} keep {@code byteCount} bytes, or returns false and counts none for it. */
+  synchronized boolean reserveBytes(OutlierStore store, long byteCount) {
+    reservedBytes.remove(store);
+    if (reservedBytes.values().stream().mapToLong(Long::longValue).sum() + byteCount
+        > maxRetainedBytes) {
       return false;
     }
-    pageCounts.put(store, pageCount);
+    reservedBytes.put(store, byteCount);
     return true;
   }
 
   synchronized void returnPages(OutlierStore store, Deque<OutlierStore.Page> pages) {
-    pageCounts.remove(store);
+    reservedBytes.remove(store);
     idlePages.push(pages);
   }
 }

@@ -57,6 +57,9 @@ final class OutlierRecorder {
     int outlierCount = selectOutliers(traced.batch.size());
     OutlierStore.Page page = store.reserveEntries(outlierCount);
     writeFields(outlierCount, page, loadCounts);
+    if (page.addresses != null) {
+      writeAddresses(outlierCount, page.addresses, page.entryEnd / OutlierStore.ENTRY_LENGTH);
+    }
     int hopEnd = writePaths(outlierCount, page);
     countOutliers(outlierCount, page, counters, recordIncrements);
     page.entryEnd += outlierCount * OutlierStore.ENTRY_LENGTH;
@@ -122,6 +125,19 @@ final class OutlierRecorder {
           Float.floatToRawIntBits(traits.loadBytes[row] * loadCounts[row]);
       entries[offset + OutlierStore.SIZE_COUNTER] = scorer.sizeCounters[row];
       entries[offset + OutlierStore.LONG_COUNTER] = scorer.longCounters[row];
+    }
+  }
+
+  private void writeAddresses(int outlierCount, long[] addresses, int firstEntry) {
+    for (int position = 0; position < outlierCount; position++) {
+      int row = traced.rows[outlierFlows[position]];
+      int offset = (firstEntry + position) * OutlierStore.ADDRESSES_LENGTH;
+      // The source of an ACK is the destination of the data.
+      int sourceIndex = 2 * traits.testTrait(row, ACK_ONLY);
+      addresses[offset + sourceIndex] = columns.sourceHigh[row];
+      addresses[offset + sourceIndex + 1] = columns.sourceLow[row];
+      addresses[offset + 2 - sourceIndex] = columns.destinationHigh[row];
+      addresses[offset + 3 - sourceIndex] = columns.destinationLow[row];
     }
   }
 

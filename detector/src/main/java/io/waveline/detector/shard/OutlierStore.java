@@ -1,5 +1,6 @@
 package io.waveline.detector.shard;
 
+import io.waveline.common.IpAddress;
 import io.waveline.detector.rounds.OutlierFlow;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.tracing.FlowBatch;
@@ -41,6 +42,9 @@ final class OutlierStore {
 
   static final int ENTRY_LENGTH = 16;
 
+  /** The halves of the source address and of the destination address. */
+  static final int ADDRESSES_LENGTH = 4;
+
   private static final int LEVEL_BITS = 3;
 
   /** Holds a whole chunk, in less than half of the smallest region of the G1 collector. */
@@ -48,20 +52,26 @@ final class OutlierStore {
 
   private static final int TYPICAL_HOP_COUNT = 10;
 
-  static final int PAGE_BYTES =
+  private static final int PAGE_BYTES =
       PAGE_ENTRY_COUNT * (ENTRY_LENGTH + TYPICAL_HOP_COUNT) * Integer.BYTES;
+
+  private static final int PAGE_ADDRESS_BYTES = PAGE_ENTRY_COUNT * ADDRESSES_LENGTH * Long.BYTES;
 
   /** The arrays are valid up to their ends. */
   static final class Page {
     final int[] entries = new int[PAGE_ENTRY_COUNT * ENTRY_LENGTH];
     int[] hops = new int[PAGE_ENTRY_COUNT * TYPICAL_HOP_COUNT];
+
+    /** By entry; null if each host has one address. */
+    long @Nullable [] addresses;
+
     int entryEnd;
     int hopEnd;
   }
 
   /** Receives the entry at {@code offset}, whose hops begin at {@code firstHop}. */
   interface Visitor {
-    void visitEntry(int[] entries, int offset, int[] hops, int firstHop);
+    void visitEntry(Page page, int offset, int firstHop);
   }
 
   /** By level: the entries that are not masked. */
@@ -72,11 +82,13 @@ final class OutlierStore {
   private final Deque<Page> freePages;
 
   private final CounterPool pool;
+  private final boolean storesAddresses;
 
   /** Takes each full page, which is then overwritten. Null while the pages are kept. */
   private @Nullable Consumer<Page> pageConsumer;
 
-  OutlierStore(CounterPool pool) {
+  OutlierStore(CounterPool pool, boolean storesAddresses) {
+    this.storesAddresses = storesAddresses;
     this.pool = pool;
     freePages = pool.borrowPages();
   }
@@ -92,7 +104,8 @@ final class OutlierStore {
   Page reserveEntries(int entryCount) {
     if (pages.isEmpty()
         || pages.getLast().entryEnd / ENTRY_LENGTH + entryCount > PAGE_ENTRY_COUNT) {
-      if (pageConsumer == null && !pool.reservePages(this, pages.size() + 1)) {
+      long pageBytes = (long) PAGE_BYTES + (storesAddresses ? PAGE_ADDRESS_BYTES : 0);
+      if (pageConsumer == null && !pool.reserveBytes(this, (pages.size() + 1) * pageBytes)) {
         pageConsumer = _ -> {};
         pages.clear();
         freePages.clear();
@@ -102,6 +115,11 @@ final class OutlierStore {
         freePages.push(pages.removeLast());
       }
       Page page = Objects.requireNonNullElseGet(freePages.poll(), Page::new);
+      page.addresses =
+          storesAddresses
+              ? Objects.requireNonNullElseGet(
+                  page.addresses, () -> new long[PAGE_ENTRY_COUNT * ADDRESSES_LENGTH])
+              : null;
       page.entryEnd = 0;
       page.hopEnd = 0;
       pages.add(page);
@@ -139,7 +157,7 @@ final class OutlierStore {
         offset += ENTRY_LENGTH;
       }
       int firstHop = offset == 0 ? 0 : page.entries[offset - ENTRY_LENGTH + END_HOP];
-      visitor.visitEntry(page.entries, offset, page.hops, firstHop);
+      visitor.visitEntry(page, offset, firstHop);
     }
   }
 
@@ -164,6 +182,16 @@ final class OutlierStore {
 
   static void setMasked(int[] entries, int offset) {
     entries[offset + ATTRIBUTES] |= OutlierFlow.MASKED << LEVEL_BITS;
+  }
+
+  static OutlierFlow.@Nullable Addresses getAddresses(Page page, int offset) {
+    long[] halves = page.addresses;
+    int index = offset / ENTRY_LENGTH * ADDRESSES_LENGTH;
+    return halves == null
+        ? null
+        : new OutlierFlow.Addresses(
+            new IpAddress(halves[index], halves[index + 1]),
+            new IpAddress(halves[index + 2], halves[index + 3]));
   }
 
   static int getServicePort(int[] entries, int offset) {

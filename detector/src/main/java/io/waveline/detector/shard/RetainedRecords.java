@@ -39,7 +39,7 @@ final class RetainedRecords {
     this.topology = topology;
     this.tracer = tracer;
     this.groups = groups;
-    outliers = new OutlierStore(pool);
+    outliers = new OutlierStore(pool, topology.hasHostPrefixes());
   }
 
   /** Answers {@code query} and releases the records. {@code rescan} counts all messages again. */
@@ -119,7 +119,9 @@ final class RetainedRecords {
       hopBits = Arrays.copyOf(selectedHops.toLongArray(), Math.ceilDiv(hopCount, Long.SIZE));
     }
 
-    void visitOutlier(int[] page, int offset, int[] pageHops, int firstHop) {
+    void visitOutlier(OutlierStore.Page storePage, int offset, int firstHop) {
+      int[] page = storePage.entries;
+      int[] pageHops = storePage.hops;
       int level = OutlierStore.getLevel(page, offset);
       int band = Severity.getBand(level);
       int endHop = page[offset + OutlierStore.END_HOP];
@@ -143,7 +145,7 @@ final class RetainedRecords {
       }
       if (page[offset + OutlierStore.HASH] < hashLimit
           || isRequested(page, offset, pageHops, firstHop)) {
-        summary.addFlow(createFlow(page, offset, pageHops, firstHop, endHop));
+        summary.addFlow(createFlow(storePage, offset, firstHop, endHop));
       }
     }
 
@@ -174,7 +176,9 @@ final class RetainedRecords {
     }
 
     private OutlierFlow createFlow(
-        int[] page, int offset, int[] pageHops, int firstHop, int endHop) {
+        OutlierStore.Page storePage, int offset, int firstHop, int endHop) {
+      int[] page = storePage.entries;
+      int[] pageHops = storePage.hops;
       hops.clear();
       weights.clear();
       for (int index = firstHop; index < endHop; index++) {
@@ -197,6 +201,7 @@ final class RetainedRecords {
           page[offset + OutlierStore.HASH],
           page[offset + OutlierStore.SOURCE_HOST],
           page[offset + OutlierStore.DESTINATION_HOST],
+          OutlierStore.getAddresses(storePage, offset),
           page[offset + OutlierStore.PORTS],
           OutlierStore.getServicePort(page, offset),
           OutlierStore.getLevel(page, offset),

@@ -15,7 +15,10 @@ public record TopologyChange(Topology previous, Topology current) {
     if (sameName != Topology.NONE) {
       return sameName;
     }
-    IpAddress address = previous.getDevice(device).address();
+    IpAddress address =
+        previous.isHost(device)
+            ? previous.getHostAddress(device)
+            : previous.getDevice(device).address();
     int target;
     if (address == null) {
       target = findSwitchWithSamePorts(device);

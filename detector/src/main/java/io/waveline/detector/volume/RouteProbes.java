@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -107,7 +106,7 @@ final class RouteProbes {
   /** Draws a host below {@code end}, or any host if that is the upper end of the link. */
   private IpAddress drawAddress(int end, int otherEnd) {
     int host = topology.getTier(end) > topology.getTier(otherEnd) ? drawHost() : drawHostBelow(end);
-    return Objects.requireNonNull(topology.getDevice(host).address(), "a host has no address");
+    return topology.getHostAddress(host);
   }
 
   private int drawHost() {

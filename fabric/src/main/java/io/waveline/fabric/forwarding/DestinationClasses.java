@@ -125,6 +125,15 @@ public final class DestinationClasses {
     return location + ((long) (endClass - 1 - firstClass) << 32);
   }
 
+  /** Returns the lowest address of {@code range} in each of its classes, in ascending order. */
+  public List<IpAddress> listClassAddresses(HostRange range) {
+    int firstClass = (int) (getLocation(range.first()) >>> 32);
+    int lastClass = (int) (getLocation(range.last()) >>> 32);
+    List<IpAddress> addresses = new ArrayList<>(List.of(range.first()));
+    addresses.addAll(firstAddresses.subList(firstClass + 1, lastClass + 1));
+    return addresses;
+  }
+
   /**
    * Fills in the hosts and locations of the first {@code count} addresses. Each table is read in a
    * loop of its own, so that many cache misses are in flight at once.

@@ -31,7 +31,6 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -189,7 +188,9 @@ public final class TraceEndpoints {
     return windowStartMs;
   }
 
-  /** Takes a host's name, which stands for its lowest address, or any of its addresses. */
+  /**
+   * Takes a host's name, which stands for {@link Topology#getHostAddress}, or any of its addresses.
+   */
   private static IpAddress parseHost(Context context, String parameter, Topology topology) {
     String text = Requests.requireParameter(context, parameter);
     int device = topology.findDevice(text);
@@ -208,7 +209,7 @@ public final class TraceEndpoints {
           "%s must be the name or address of a host in the topology, got '%s'"
               .formatted(parameter, text));
     }
-    return Objects.requireNonNull(topology.getDevice(device).address());
+    return topology.getHostAddress(device);
   }
 
   private static int parsePort(Context context, String parameter) {

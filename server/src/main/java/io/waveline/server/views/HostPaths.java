@@ -1,6 +1,7 @@
 package io.waveline.server.views;
 
 import io.waveline.common.IpAddress;
+import io.waveline.fabric.HostRange;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.PathSet;
 import io.waveline.fabric.forwarding.RoutingView;
@@ -77,21 +78,38 @@ public record HostPaths(
     }
 
     void addDirection(PathEnd sender, PathEnd receiver, Map<Integer, Double> shareByLink) {
+      List<HostRange> ranges = receiver.listRangesFor(sender);
+      for (HostRange range : ranges) {
+        addRange(sender.host(), range, 1.0 / ranges.size(), shareByLink);
+      }
+    }
+
+    /**
+     * Divides {@code weight} evenly among the distinct path sets of {@code range}. The number of
+     * destination classes cannot be used, because it depends on a node's earlier views.
+     */
+    private void addRange(
+        int sourceHost, HostRange range, double weight, Map<Integer, Double> shareByLink) {
       RoutingView routing = Objects.requireNonNull(fabric.snapshot().routing());
-      List<IpAddress> addresses = receiver.listAddressesFor(sender);
-      for (IpAddress address : addresses) {
-        PathSet paths = PathSet.findPaths(routing, sender.host(), address, timeMs);
+      Map<PathSet, IpAddress> addressByPaths = new LinkedHashMap<>();
+      for (IpAddress address : routing.getForwarding().classes().listClassAddresses(range)) {
+        addressByPaths.putIfAbsent(
+            PathSet.findPaths(routing, sourceHost, address, timeMs), address);
+      }
+      for (Map.Entry<PathSet, IpAddress> entry : addressByPaths.entrySet()) {
+        PathSet paths = entry.getKey();
         paths
             .shareByLink()
             .forEach(
                 (link, share) ->
-                    shareByLink.merge(link >> 1, share / addresses.size(), Double::sum));
+                    shareByLink.merge(
+                        link >> 1, share * weight / addressByPaths.size(), Double::sum));
         paths
             .obstacleBySwitch()
             .forEach(
                 (device, obstacle) ->
                     problemBySwitch.putIfAbsent(
-                        device, describeObstacle(device, obstacle, address)));
+                        device, describeObstacle(device, obstacle, entry.getValue())));
       }
     }
 
