@@ -18,8 +18,13 @@ subscription has delivered its table.
 
 **Cost.** One table transfer for each late change, limited by the retry delay of up to 30 s.
 
-## gnmi-backlog: still open
+## gnmi-backlog: no fix is possible
 
-A switch whose route change waits in a queue, while its heartbeat does not, sends the same bytes as a switch without a change. A watermark
-must pass that time for the second switch, and published windows never change. Probing with new subscriptions would not tell the two apart,
-since a table need not pass the queue of the changes. `GnmiSourceTest.switchIsUnknownWhileOnlyItsRouteChangesAreDelayed` is an expected failure.
+The connector gets the same bytes at the same times in these situations, until the late change arrives:
+
+1. No route has changed. The watermark must advance and the switch stay known, or no quiet switch could ever be traced.
+2. A route has changed, and the change waits in the switch or a gateway while the heartbeat does not. The switch should be unknown.
+
+Published windows never change, so the late change cannot repair them. Reading the table again would not tell the situations apart if the change waits before the
+cache that answers the read. It would also take one whole table of every switch for each watermark.
+`GnmiSourceTest.switchIsUnknownWhileOnlyItsRouteChangesAreDelayed` is an expected failure.

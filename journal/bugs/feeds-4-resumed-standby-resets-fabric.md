@@ -15,4 +15,12 @@ watermark asserts that no change is missing, so it is believed.
 
 **Undone** by the fix in resumed-standby.md, because believing that watermark gave wrong routes.
 
+**No fix is possible.** A standby's input begins with a watermark, and has no line of the quiet switch t1. These situations give the same bytes:
+
+1. It resumes the primary's own log, and t1 has had no change. t1 should stay known.
+2. It resumes the log of an independent feed, after that feed's `unknown` line for t1. If t1 stays known, all its later changes are missed.
+
+Comparing the standby's lines with the primary's does not help. While t1 is quiet, both feeds print the same changes, and both may date their
+watermarks on whole seconds.
+
 **Cost.** A standby that connects slowly needs the `unknown` line for its region.

@@ -35,9 +35,6 @@ An independent model testing the clients found two more cases, input-4 and input
 known without a route that was added after the backup. A sender that was restarted with its plain tables left a withdrawn route unknown. The
 first reproduction passes on real processes. The second needs `--full-tables`.
 
-**Remains.** After the restore of an earlier release's backup, the new mark is not logged until every member has been seen with version 13. A
-takeover before that withdraws nothing, but its changes count as known.
-
 **Cost.** After a restore, the plain tables of a restarted `routes send` need `--full-tables`. There are two new marks between a
 feed and the analyzers, which are therefore upgraded first. The log has one new mark and one new entry, from analysis version 13 on.
 
@@ -58,3 +55,35 @@ began on a cluster without routes. Otherwise the switches stay unknown, and the 
 **Test.** `TakeoverTest.plainLinesAfterARestoreAreTablesOnlyIfTheWriterDeclaresIt` and `RouteWriterTest.datasetReplacesTheRestoredTables`.
 
 **Cost.** The reproductions of refeed-1 and input-5 give an ambiguous trace unless the sender has `--full-tables`.
+
+## The backup of an earlier release
+
+**Found** by reading the fix of resumed-after-restore, and reproduced in the cluster simulation.
+
+**Symptom.** A backup of analysis version 12 was restored, and one member stopped right after the founding. The changes of a resumed feed then made
+their switch known. With all members running, a switch that was unknown in the backup also became known by a change.
+
+**Cause.** The restored cluster took the rules of its log from the backup. The restore entry itself always had the old rules, and later entries
+had them until every member had been seen.
+
+**Fix.** A restore begins a new history. Unless a live member is older, the leader activates its own version in the snapshot that it
+proposes. No format changes.
+
+**Test.** `RestoreOfEarlierVersionTest`. Two of its three cases failed before.
+
+**Cost.** An analyzer with an older release that is absent during the restore exits with status 2 when it starts, as after any upgrade. A restore on mixed
+releases keeps the old rules until all members are upgraded.
+
+## input-5: no fix is possible
+
+The backup has one default route for each rack. A new `routes send` without `--full-tables` begins after the backup, with one plain line for each
+rack's default route. These situations give the sender and the cluster the same bytes at the same times:
+
+1. The feed has restarted and printed its whole tables. The racks should be known.
+2. The feed resumes its log where a spine changed state. Before that line and after the backup, a rack gained a longer prefix. If the racks
+   count as known, its flows are traced exactly over the wrong uplink.
+
+Two more rules were considered. Comparing the lines with the backup fails if the spine went down after the backup and now returns, because the
+changes then repeat the backup's routes. It also rejects real tables once a prefix has been withdrawn since the backup. Taking an input that begins after the restore for
+a new feed fails if the feed was down and continues with changes, which is what the reproduction of refeed-2 does. Only the feed can tell the
+situations apart, by snapshots or `--full-tables`.

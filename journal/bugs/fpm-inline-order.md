@@ -12,7 +12,7 @@ cause is inferred from this, not reproduced.
 The connector cannot tell which encoding the kernel got. The lab now sets `no zebra nexthop kernel enable` on those
 switches, so that both get the same list, and the manual asks for the same. FRR's default sends groups to both.
 
-## known-18: reproduced, and still open
+## known-18: reproduced, and no fix is possible in the connector
 
 With FRR 8.4.4 in a network namespace, static routes over ports 3 and 2 were added before one over ports 1, 2 and 3. FPM listed 1, 2, 3, and
 `ip route` showed 3, 2, 1. With `no zebra nexthop kernel enable`, FPM listed the same, and the kernel had 1, 2, 3. The connector's input is

@@ -15,6 +15,7 @@ interface's MTU, alias or addresses repeated no next hop that a route used.
 **Rejected.** Publishing the group without that member would be right for Linux, but wrong where a chip forwards.
 
 **Remains,** under known-18. The table of a new connection lists zebra's groups, so it equals that of a switch that has had no flap.
+That switch must be known with all members, and FPM has no request by which the connector could read the kernel's table.
 `FpmSourceTest.knowsNoGroupThatLostAMemberBeforeTheConnection` is an expected failure.
 
 **Test.** `FpmSourceTest.groupIsUnknownAfterACarrierFlapUntilZebraInstallsItAgain` and

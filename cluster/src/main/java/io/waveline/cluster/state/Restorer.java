@@ -1,8 +1,10 @@
 package io.waveline.cluster.state;
 
+import io.waveline.consensus.LiveMember;
 import io.waveline.consensus.Membership;
 import io.waveline.runtime.Environment;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -16,7 +18,7 @@ public final class Restorer {
   private final Environment environment;
   private final Membership membership;
   private final StateLog stateLog;
-  private final Command command;
+  private final Command.Restore command;
 
   /** The time of the restore, if any, that the backed-up cluster itself came from. */
   private final long previousRestoreMs;
@@ -27,14 +29,13 @@ public final class Restorer {
       Environment environment,
       Membership membership,
       StateLog stateLog,
-      Command command,
+      Command.Restore command,
       Consumer<String> onRefusal) {
     this.environment = environment;
     this.membership = membership;
     this.stateLog = stateLog;
     this.command = command;
-    this.previousRestoreMs =
-        Backup.decodeState(((Command.Restore) command).snapshot()).getRestoreMs();
+    this.previousRestoreMs = Backup.decodeState(command.snapshot()).getRestoreMs();
     this.onRefusal = onRefusal;
   }
 
@@ -48,7 +49,8 @@ public final class Restorer {
     Optional<Command> command = Backup.readRestoreCommand(environment.disk());
     command.ifPresent(
         restore ->
-            new Restorer(environment, membership, stateLog, restore, onRefusal).scheduleProposal());
+            new Restorer(environment, membership, stateLog, (Command.Restore) restore, onRefusal)
+                .scheduleProposal());
     return command.isPresent();
   }
 
@@ -67,10 +69,33 @@ public final class Restorer {
     } else if (stateLog.getState().hasTopology()) {
       onRefusal.accept(
           "the data directory holds a backup, but the cluster runs without it; stop all analyzers and run 'waveline restore' for each");
-    } else if (membership.isLeader()) {
-      stateLog.propose(command, _ -> scheduleProposal());
     } else {
-      scheduleProposal();
+      membership
+          .getLiveMembers()
+          .ifPresentOrElse(
+              members -> stateLog.propose(createCommand(members), _ -> scheduleProposal()),
+              this::scheduleProposal);
     }
+  }
+
+  /**
+   * A restore begins a history, so this node's version applies from its first entry unless one of
+   * {@code liveMembers} is older. {@link AnalysisVersions} refuses an older member that starts
+   * later.
+   */
+  private Command createCommand(List<LiveMember> liveMembers) {
+    int version = membership.getLocalAnalysisVersion();
+    ClusterState state = Backup.decodeState(command.snapshot());
+    if (state.getLogVersion() >= version
+        || liveMembers.stream().anyMatch(member -> member.analysisVersion() < version)) {
+      return command;
+    }
+    state.apply(new Command.ActivateAnalysis(version));
+    state.apply(new Command.ActivateLog(version));
+    return new Command.Restore(
+        state.encodeSnapshot(),
+        command.timeMs(),
+        command.expectsFullTables(),
+        command.omittedBlobs());
   }
 }
