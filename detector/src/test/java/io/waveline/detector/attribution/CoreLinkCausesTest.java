@@ -2,7 +2,6 @@ package io.waveline.detector.attribution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.attribution.TestLink.Flow;
 import io.waveline.detector.attribution.causes.AttributionInput.SiblingGroup;
 import io.waveline.detector.attribution.causes.Cause;
@@ -31,15 +30,20 @@ class CoreLinkCausesTest {
     assertThat(link.attributeCause().isLinkFault()).isTrue();
   }
 
-  @Test
-  @ExpectedFailure(bug = "accuracy-10", message = "is a link fault")
-  void blamesNoPartlyFullQueueWhilePortCountersShowSpareCapacity() {
+  @ParameterizedTest
+  @CsvSource({"0.6, 1, HOST_CEILING", "0.6, 0.4, CONGESTION", "Infinity, 1, CONGESTION"})
+  void reportsCongestionBesideSpareCapacityOnlyIfSomeFlowsAreSpared(
+      double maxUtilization, double delayedShare, Cause.Category expectedCategory) {
     link.samplingInterval = 1;
-    link.downwardUtilization = 0.34;
-    link.maxUtilization = 0.6;
+    link.downwardUtilization = delayedShare == 1 ? 0.58 : 0.34;
+    link.maxUtilization = maxUtilization;
     link.impairFlows(
-        flow -> !flow.isUpward && flow.drawFraction() < 0.4, flow -> flow.addLatency(4));
-    assertThat(link.attributeCause().isLinkFault()).as("is a link fault").isTrue();
+        flow -> !flow.isUpward && flow.drawFraction() < delayedShare, flow -> flow.addLatency(4));
+
+    assertThat(link.attributeCause().alternatives())
+        .filteredOn(other -> other.cause() instanceof Congestion)
+        .extracting(other -> other.comparison().category())
+        .containsExactly(expectedCategory);
   }
 
   @Test

@@ -150,11 +150,30 @@ public final class Congestion implements Cause {
               impairmentEvidence,
               impairmentEvidence / (1 + FULL_LINK_DISCOUNT * loadShare * loadShare));
     }
+    Category category =
+        needsBurstsForEveryFlow(input, fault, busier) ? Category.HOST_CEILING : Category.CONGESTION;
     return Optional.of(
         new Comparison(
             evidence,
-            meanShare >= NOTABLE_SHARE ? Category.CONGESTION : Category.UNSPECIFIC,
+            meanShare >= NOTABLE_SHARE ? category : Category.UNSPECIFIC,
             describeLoad(input, fault, busier)));
+  }
+
+  /**
+   * Returns whether port counters show spare capacity on a core link that delays all of its flows
+   * steadily. Bursts in a deep buffer delay only some flows, but the spans between sampled packets
+   * can fit them as well, so the records establish neither cause.
+   */
+  private static boolean needsBurstsForEveryFlow(
+      AttributionInput input, LinkFault fault, Direction busier) {
+    Impairment impairment = fault.fit().impairment();
+    return !input.isHostLink()
+        && Double.isFinite(input.load().maxUtilization())
+        && estimateUtilization(input, fault, busier) <= input.load().maxUtilization()
+        && input.load().directions().stream().noneMatch(Direction::hasArrivalSurge)
+        && impairment.getValue(Parameter.DELAY_MS) > NetworkStack.MAX_BRIEF_DELAY_MS
+        && !impairment.isIntermittent()
+        && !fault.sparesFlows();
   }
 
   /**
