@@ -6,6 +6,7 @@ First seen in one run of a fix for maintenance. With dual-homed hosts and 5% los
 
 **Fix.** A rival in maintenance is bounded by the rate among all flows whose ACKs may cross it. Those include the flows of the partner's healthy uplinks. Loss in one direction gets its alarm after 15 to 20 s.
 
-**Still open.** With loss in both directions, the flows of the healthy uplink are slow by their ACKs too. The faulty uplink's rate was 0.65 to 0.71 against a bound of 0.57 to 0.61, and that gain is below the 5% that a margin behind an unknown hop must exceed. Counting each uncertain flow as a whole trial lowered the bound too little. The link is `unknown` during the maintenance.
+**Loss in both directions** stayed hidden at first, because the flows of the healthy uplink are then slow by their ACKs too. The faulty uplink's rate was 0.65 to 0.71 against a bound of 0.57 to 0.61. The fix of [closing-4](closing-4-maintained-uplink-hides-fault.md) bounds
+the rival by its own excluded flows, and that loss gets its alarm after 15 s. The first bound still applies to a switch that exports nothing during its maintenance.
 
-**Tests.** `PlannedWorkTest.workingRackSwitchInMaintenanceHidesNoOneWayLossOfItsPartner`, and `workingRackSwitchInMaintenanceHidesNoTwoWayLossOfItsPartner`, which is expected to fail.
+**Tests.** `PlannedWorkTest.workingRackSwitchInMaintenanceHidesNoOneWayLossOfItsPartner` and `workingRackSwitchInMaintenanceHidesNoTwoWayLossOfItsPartner`.

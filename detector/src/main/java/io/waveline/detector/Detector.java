@@ -21,6 +21,7 @@ import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.localization.Positions;
 import io.waveline.detector.observation.Capacities;
 import io.waveline.detector.observation.LocalCoverage;
+import io.waveline.detector.observation.MaintainedFlows;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.observation.OutsideFlows;
 import io.waveline.detector.observation.PathlessLoad;
@@ -314,6 +315,7 @@ public final class Detector {
                   filtered.coverage,
                   new UnknownRoutes(context, statistics),
                   describeOutsideFlows(statistics),
+                  new MaintainedFlows(statistics),
                   SilentRacks.findSenders(context, coverage, filtered.counts, state.baselines()),
                   exporters.capacities,
                   exporters.sliceLatencies,

@@ -29,14 +29,19 @@ final class AckRateBound {
 
   private static void limitBands(
       double[] rates, double[] exposures, double[] nullRates, int direction, int firstBand) {
-    double ackRate = 0;
-    for (int band = firstBand; band < BAND_COUNT; band++) {
-      ackRate += rates[Cells.getCell(2 + direction, band)];
-    }
     double exposure = exposures[Cells.getCell(direction, Severity.STALLED)];
     double maxRate = computeMaxRate(rates, exposure, nullRates, direction, firstBand);
-    for (int band = firstBand; band < BAND_COUNT && ackRate > maxRate; band++) {
-      rates[Cells.getCell(2 + direction, band)] *= maxRate / ackRate;
+    limitChannel(rates, 2 + direction, firstBand, maxRate);
+  }
+
+  /** Scales the bands of {@code channel} from {@code firstBand} on to a sum of {@code maxRate}. */
+  static void limitChannel(double[] rates, int channel, int firstBand, double maxRate) {
+    double rate = 0;
+    for (int band = firstBand; band < BAND_COUNT; band++) {
+      rate += rates[Cells.getCell(channel, band)];
+    }
+    for (int band = firstBand; band < BAND_COUNT && rate > maxRate; band++) {
+      rates[Cells.getCell(channel, band)] *= maxRate / rate;
     }
   }
 

@@ -64,6 +64,9 @@ public final class Explainer {
       evidence.isMaintained = observation.isExcluded(evidence.link) && !evidence.isOutOfService;
       evidence.isPresumedCause =
           evidence.isMaintained && MaintenanceTies.hasLostTraffic(evidence.link, observation);
+      if (evidence.isMaintained && !evidence.isPresumedCause) {
+        evidence.maintainedBound = new MaintainedRateBound(evidence, observation.maintainedFlows());
+      }
       for (int band = 0; band < BAND_COUNT; band++) {
         int hashLimit =
             Math.min(

@@ -147,6 +147,14 @@ final class OpaqueExposures {
                         * alternative.getTestedCount(member.getCell()));
       }
     }
+    if (alternative.maintainedBound != null) {
+      for (int direction = 0; direction < 2; direction++) {
+        rates[direction] =
+            Math.min(
+                rates[direction],
+                alternative.maintainedBound.computeMaxRate(direction, Severity.MILD));
+      }
+    }
     return rates;
   }
 

@@ -112,6 +112,9 @@ public final class WindowEvidence {
   /** Whether such a link has also lost its own traffic, so that it may be dropping packets. */
   boolean isPresumedCause;
 
+  /** Set for such a link unless it is a presumed cause. */
+  @Nullable MaintainedRateBound maintainedBound;
+
   /** The link's gain when it was compared, which later exchanges of causes can change. */
   double comparedGain;
 
@@ -424,6 +427,9 @@ public final class WindowEvidence {
     if (isOpaque() && !isPresumedCause) {
       AckRateBound.limitRates(rates, exposures, bandRates);
     }
+    if (maintainedBound != null) {
+      maintainedBound.limitRates(rates);
+    }
     double[] logSums = new double[Cells.COUNT];
     for (int cell = 0; cell < rates.length; cell++) {
       if (plainCounts[cell] > 0) {
@@ -444,7 +450,7 @@ public final class WindowEvidence {
     return observation.getTopology().isRedundantLink(link);
   }
 
-  private double[] listBandRates() {
+  double[] listBandRates() {
     double[] bandRates = new double[BAND_COUNT];
     Arrays.setAll(bandRates, band -> observation.model().getBandRate(link, band));
     return bandRates;

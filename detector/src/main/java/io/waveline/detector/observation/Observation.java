@@ -34,6 +34,7 @@ public record Observation(
     LocalCoverage coverage,
     UnknownRoutes unknownRoutes,
     OutsideFlows outsideFlows,
+    MaintainedFlows maintainedFlows,
     SilentRacks silentRacks,
     Capacities capacities,
     SliceLatencies sliceLatencies,

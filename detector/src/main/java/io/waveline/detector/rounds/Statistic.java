@@ -68,7 +68,11 @@ public enum Statistic {
   /** The KiB of those flows on host links, by {@link OutsideTraffic#getHostCounterIndex}. */
   OUTSIDE_HOST_LOAD_KIB,
   /** The senders behind ports that are no listed uplinks; see {@link PortSenders}. */
-  PORT_SENDERS;
+  PORT_SENDERS,
+  /** Scored or stalled flows whose data crosses a link in maintenance, by directed link. */
+  MAINTAINED_TESTED,
+  /** The outliers among them, by directed link and then by band. */
+  MAINTAINED_OUTLIERS;
 
   @SuppressWarnings("EnumOrdinal")
   public long getKey(int index) {

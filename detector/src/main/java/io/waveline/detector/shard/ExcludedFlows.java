@@ -2,8 +2,10 @@ package io.waveline.detector.shard;
 
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.Statistic;
+import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.tracing.PathColumns;
+import io.waveline.fabric.tracing.TraceStatus;
 import io.waveline.window.MaintainedLinks;
 import io.waveline.window.WindowContext;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -34,6 +36,7 @@ final class ExcludedFlows {
   private long untracedCount;
   private long ambiguousCount;
   private final CounterMap ambiguousLoads = new CounterMap();
+  private final CounterMap maintainedCounts = new CounterMap();
 
   ExcludedFlows(
       WindowContext context, RecordTraits traits, RecordScorer scorer, TracedRecords traced) {
@@ -68,9 +71,35 @@ final class ExcludedFlows {
         }
       }
     }
+    countMaintainedFlows(evidenceCounts);
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
       excludedCount += evidenceCounts[row];
       scorer.discardScore(row);
+    }
+  }
+
+  /** Counts the flows on the links in maintenance that their data certainly crosses. */
+  private void countMaintainedFlows(int[] evidenceCounts) {
+    PathColumns paths = traced.batch.getDataPaths();
+    for (int step = 0; step < paths.getStepCount(); step++) {
+      int flow = paths.getStepFlows()[step];
+      int row = traced.rows[flow];
+      int hop = paths.getStepHops()[step];
+      int level = scorer.levels[row];
+      if (rows.get(row)
+          && evidenceCounts[row] == 1
+          && (level > 0 || scorer.scoredCounts[row] == 1)
+          && hop < topology.getDirectedLinkCount()
+          && maintained.containsLink(hop >> 1)
+          && paths.getStatus(flow) != TraceStatus.AMBIGUOUS) {
+        maintainedCounts.add(Statistic.MAINTAINED_TESTED.getKey(hop), traced.weights[flow]);
+        if (level > 0) {
+          maintainedCounts.add(
+              Statistic.MAINTAINED_OUTLIERS.getKey(
+                  hop * Severity.BAND_COUNT + Severity.getBand(level)),
+              traced.weights[flow]);
+        }
+      }
     }
   }
 
@@ -111,6 +140,7 @@ final class ExcludedFlows {
 
   void addStatistics(CounterMap statistics) {
     ambiguousLoads.forEachCounter(statistics::add);
+    maintainedCounts.forEachCounter(statistics::add);
     statistics.add(Statistic.AMBIGUOUS_UNSCORABLE.getKey(), ambiguousCount);
     statistics.add(Statistic.EXCLUDED.getKey(), excludedCount);
     statistics.add(Statistic.EXCLUDED_UNTRACED.getKey(), untracedCount);

@@ -6,10 +6,10 @@ import static io.waveline.cli.SimulatedFabric.FLOW_SAMPLING;
 import static io.waveline.cli.SimulatedFabric.PACKET_SAMPLING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,9 +46,34 @@ class PlannedWorkTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "maintained-partner", message = "changes beside the maintenance")
   void workingRackSwitchInMaintenanceHidesNoTwoWayLossOfItsPartner() throws IOException {
     assertAlarmBesideMaintainedPartner("both", 3);
+  }
+
+  /** L148 and L149 are the uplinks of one aggregation switch. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "L148; flapping, direction: down; alarm L148 raised",
+        "L148; blackhole, flow_fraction: 0.3, direction: down; alarm L148 raised",
+        "L149; blackhole, flow_fraction: 0.3, direction: up;"
+      })
+  void uplinkInMaintenanceExplainsOnlyItsOwnFaults(
+      String faultyLink, String impairment, @Nullable String expectedAlarm) throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, DUAL_HOMED_HOSTS, FLOW_SAMPLING);
+    fabric.addMaintenance("link", "L149", 40, 900);
+    fabric.addEvent(faultyLink, 45, 900, impairment);
+
+    List<String> changes = fabric.analyzeRun(75, 2);
+
+    if (expectedAlarm == null) {
+      assertThat(changes).isEmpty();
+    } else {
+      assertThat(changes)
+          .filteredOn(change -> change.startsWith("alarm"))
+          .containsExactly(expectedAlarm);
+    }
   }
 
   private void assertAlarmBesideMaintainedPartner(String direction, int seed) throws IOException {

@@ -1,0 +1,50 @@
+package io.waveline.detector.localization;
+
+import static io.waveline.detector.scoring.Severity.BAND_COUNT;
+
+import io.waveline.detector.observation.MaintainedFlows;
+import io.waveline.detector.scoring.Severity;
+
+/**
+ * A link in maintenance affects the flows that may cross it no more often than its {@link
+ * MaintainedFlows}. Without this bound, a healthy one could explain the slow flows of its
+ * neighbors.
+ */
+final class MaintainedRateBound {
+  /** By cell of the data channels: the rate of outliers beyond the null model. */
+  private final double[] excessRates = new double[2 * BAND_COUNT];
+
+  private final double[] flowCounts = new double[2];
+  private final double[] nullRates;
+
+  MaintainedRateBound(WindowEvidence evidence, MaintainedFlows flows) {
+    nullRates = evidence.listBandRates();
+    for (int direction = 0; direction < 2; direction++) {
+      int directedLink = 2 * evidence.link + direction;
+      flowCounts[direction] = flows.getTestedCount(directedLink);
+      for (int band = 0; band < BAND_COUNT; band++) {
+        double rate =
+            flows.getOutlierCount(directedLink, band) / Math.max(1, flowCounts[direction]);
+        excessRates[Cells.getCell(direction, band)] = Math.max(0, rate - nullRates[band]);
+      }
+    }
+  }
+
+  /** Returns the bound for the bands from {@code firstBand} on. Without flows there is none. */
+  double computeMaxRate(int direction, int firstBand) {
+    return flowCounts[direction] == 0
+        ? Double.POSITIVE_INFINITY
+        : AckRateBound.computeMaxRate(
+            excessRates, flowCounts[direction], nullRates, direction, firstBand);
+  }
+
+  /** Scales down each channel of {@code rates}: first the deep bands, and then all bands. */
+  void limitRates(double[] rates) {
+    for (int channel = 0; channel < Cells.COUNT / BAND_COUNT; channel++) {
+      for (int firstBand = Severity.MEDIUM; firstBand >= Severity.MILD; firstBand--) {
+        AckRateBound.limitChannel(
+            rates, channel, firstBand, computeMaxRate(channel & 1, firstBand));
+      }
+    }
+  }
+}
