@@ -6,4 +6,9 @@
 
 **Cause.** `MutedAlarm.hasExpiredUnconfirmed` takes 120 s without an alarm for a recovery, while the detector waits twice the fault's pause.
 
-**Open.** No fix has been tried, and it has no test yet.
+**Fix.** Only the detector knows the pauses. It keeps the former id's alarm for the rest of twice the longest pause, beyond the two minutes, and from log version 14 the new id's mute lasts at least as long as that alarm. An alarm for the new id inherits the pauses, so it outlasts the next one too.
+A fault without a pause ends its mute after two minutes as before ([refeed-4](refeed-4-renamed-mute-outlasts-repair.md)).
+
+**Tests.** `RenamedAlarmsTest` and `RenamesTest.muteOfARenamedLinkLastsWhileTheDetectorKeepsTheAlarmOfAFormerId`.
+
+**Cost.** The checkpoint section `watchlist` has version 10. If such a link is not muted, the alarm of its former id stays open for up to 12 minutes instead of two. If the former id is given to another cable in the same change, its alarm must end at once, and the mute has only the two minutes.

@@ -467,7 +467,7 @@ public final class Detector {
     // The fault of a link that left the inventory may go on under another id or on a wrong path.
     if (!isComplete
         || state.exports().getExporters().hasOverstatedLoad()
-        || !state.watchlist().getRemovedAlarms().listLinkIds().isEmpty()) {
+        || state.watchlist().getRemovedAlarms().hasAlarmInGracePeriod()) {
       return result;
     }
     window.histograms.removeRecords(summary.getExcludedHistograms());

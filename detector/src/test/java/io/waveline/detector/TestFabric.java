@@ -127,6 +127,9 @@ final class TestFabric {
   /** Whether the inventory also gives each host a lower address, without routes or traffic. */
   boolean hasManagementAddresses;
 
+  /** Follows the id of each uplink in the inventory. */
+  String uplinkIdSuffix = "";
+
   final List<Maintenance> maintenance = new ArrayList<>();
   final List<Verdict> verdicts = new ArrayList<>();
   final List<Flow> extraFlows = new ArrayList<>();
@@ -515,7 +518,7 @@ final class TestFabric {
         if (!getUplinkId(rack, spine).equals(removedLink)) {
           builder.addLink(
               new Link(
-                  getUplinkId(rack, spine),
+                  getUplinkId(rack, spine) + uplinkIdSuffix,
                   "rack" + rack,
                   FIRST_UPLINK_IFINDEX + spine,
                   "spine" + spine,

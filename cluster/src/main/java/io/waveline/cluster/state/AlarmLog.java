@@ -9,9 +9,11 @@ import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The published alarm feed. Each entry points to its link's previous one, so one link's feed is
@@ -63,13 +65,31 @@ final class AlarmLog {
     return lastOffsetByLink.getOrDefault(link, 0L);
   }
 
+  /**
+   * Ends the mutes of renamed links for which the detector has raised no alarm in time.
+   *
+   * @param awaitsFormerIds whether such a mute lasts at least as long as that of its former id
+   */
+  void expireRenamedMutes(long windowEndMs, boolean awaitsFormerIds) {
+    Set<Long> formerOffsets =
+        mutedAlarmByLink.values().stream()
+            .filter(muted -> awaitsFormerIds && !muted.awaitsDetector())
+            .map(muted -> muted.alarm().offset())
+            .collect(Collectors.toSet());
+    mutedAlarmByLink
+        .values()
+        .removeIf(
+            muted ->
+                muted.hasExpiredUnconfirmed(
+                    windowEndMs, formerOffsets.contains(muted.alarm().offset())));
+  }
+
   /** {@code isConfirmed} selects the links whose muted alarm this window may raise again. */
   void applyChanges(
       WindowLine window,
       List<AlarmChange> changes,
       long publishedMs,
       Predicate<String> isConfirmed) {
-    mutedAlarmByLink.values().removeIf(muted -> muted.hasExpiredUnconfirmed(window.endMs()));
     List<AlarmChange> allChanges = new ArrayList<>();
     for (AlarmChange change : changes) {
       MutedAlarm muted = mutedAlarmByLink.get(change.link());

@@ -50,6 +50,7 @@ public final class ClusterState {
   private static final int MIN_VERSION_WITH_CONFIRMED_ALARMS = 8;
   private static final int MIN_VERSION_WITH_FEED_ASSIGNMENTS = 10;
   private static final int MIN_VERSION_WITH_RENAMES = 13;
+  private static final int MIN_VERSION_WITH_FORMER_MUTES = 14;
 
   /** Up to this version, {@link Command.ActivateAnalysis} also activated the rules of the log. */
   private static final int MAX_VERSION_WITHOUT_LOG_ACTIVATION = 12;
@@ -784,6 +785,7 @@ public final class ClusterState {
     if (line.status() != WindowLine.Status.COMPLETE) {
       extendMutes(startMs, commit.line().endMs());
     }
+    alarms.expireRenamedMutes(line.endMs(), getLogVersion() >= MIN_VERSION_WITH_FORMER_MUTES);
     alarms.applyChanges(
         commit.line(),
         commit.alarmChanges(),

@@ -48,10 +48,15 @@ public record MutedAlarm(
     return confirmationDeadlineMs != null;
   }
 
-  /** Without an alarm for the new id, the detector reports no recovery that would end the mute. */
-  boolean hasExpiredUnconfirmed(long windowEndMs) {
+  /**
+   * Without an alarm for the new id, the detector reports no recovery that would end the mute.
+   *
+   * @param hasFormerAlarm whether the detector keeps the alarm of a former id, as it does while an
+   *     intermittent fault may be in a pause
+   */
+  boolean hasExpiredUnconfirmed(long windowEndMs, boolean hasFormerAlarm) {
     return confirmationDeadlineMs != null
-        && (windowEndMs > confirmationDeadlineMs || windowEndMs >= untilMs);
+        && ((windowEndMs > confirmationDeadlineMs && !hasFormerAlarm) || windowEndMs >= untilMs);
   }
 
   /** Returns this mute after the detector has raised its own alarm for the new id. */

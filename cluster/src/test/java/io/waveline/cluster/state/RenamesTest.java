@@ -125,6 +125,29 @@ class RenamesTest {
     assertThat(state.getOpenAlarms()).hasSize(expectedAlarmCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"14, false, 0", "14, true, 1", "13, false, 1"})
+  void muteOfARenamedLinkLastsWhileTheDetectorKeepsTheAlarmOfAFormerId(
+      int logVersion, boolean endsFormerAlarm, int expectedAlarmCount) {
+    applyCommand(new Command.ActivateLog(logVersion));
+    commitWindow(raise("other"));
+    applyCommand(new Command.SupersedeAlarm("other", 1, "known", 1, 3_600_000, 1));
+    applyCommand(new Command.SupersedeAlarm("a", 1, "intermittent", 1, 3_600_000, 1));
+    renameLinks(2, "a", "b");
+    commitWindow();
+    renameLinks(3, "b", "c");
+    for (int index = 0; index < 30; index++) {
+      commitWindow();
+    }
+    if (endsFormerAlarm) {
+      commitWindow(recover("a"));
+    }
+
+    commitWindow(raise("c"));
+
+    assertThat(state.getOpenAlarms()).hasSize(expectedAlarmCount);
+  }
+
   private List<String> listMaintainedLinks() {
     return IntStream.range(0, 7)
         .mapToObj(

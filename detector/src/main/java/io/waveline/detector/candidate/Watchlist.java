@@ -369,6 +369,7 @@ public final class Watchlist implements WatchedLinks {
     slowHosts.changeTopology(change);
     audits.changeTopology(change);
     maintenanceTies.changeTopology(change);
+    removedAlarms.changeTopology(change);
     ports.renumberSwitches(device -> keepsPaths ? change.mapSwitch(device) : Topology.NONE);
     List<Candidate> oldCandidates = List.copyOf(candidates.values());
     candidates.clear();
@@ -381,7 +382,8 @@ public final class Watchlist implements WatchedLinks {
         old.changeTopology(change);
         candidates.put(link, old);
       } else if (alarm != null && link == Topology.NONE) {
-        removedAlarms.addAlarm(previous.getLinkId(old.getLink()), alarm);
+        removedAlarms.addAlarm(
+            previous.getLinkId(old.getLink()), alarm, change.mapCable(old.getLink()));
       } else if (alarm != null && change.hasOtherId(old.getLink())) {
         removedAlarms.addExpiredAlarm(previous.getLinkId(old.getLink()), alarm);
       } else if (alarm != null) {
@@ -543,7 +545,8 @@ public final class Watchlist implements WatchedLinks {
       candidate.openAlarm(new OpenAlarm(entry.hypothesis()));
       watchlist.candidates.put(candidate.getLink(), candidate);
     }
-    open.removedLinkIds().forEach(id -> watchlist.removedAlarms.addAlarm(id, new OpenAlarm(0)));
+    open.removedLinkIds()
+        .forEach(id -> watchlist.removedAlarms.addAlarm(id, new OpenAlarm(0), Topology.NONE));
     return watchlist;
   }
 }

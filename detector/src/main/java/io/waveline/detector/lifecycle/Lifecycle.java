@@ -386,6 +386,7 @@ public final class Lifecycle {
   public OpenAlarm raiseAlarm(WindowEvidence evidence, Conclusion conclusion) {
     CandidateView candidate = evidence.candidate;
     OpenAlarm alarm = createAlarm(candidate, conclusion);
+    watchlist.getRemovedAlarms().transferPauses(candidate.getLink(), alarm);
     watchlist.openAlarm(candidate.getLink(), alarm);
     raisedLinks.set(candidate.getLink());
     AlarmChange change =

@@ -88,6 +88,16 @@ public final class OpenAlarm {
     return recovery.isRecovering();
   }
 
+  /** See {@link Recovery#countRemainingPauseWindows}. */
+  int countRemainingPauseWindows() {
+    return recovery.countRemainingPauseWindows();
+  }
+
+  /** See {@link Recovery#inheritPauses}. */
+  void inheritPauses(OpenAlarm former, int elapsedWindowCount) {
+    recovery.inheritPauses(former.recovery, elapsedWindowCount);
+  }
+
   /** Slow flows that return after a healthy period need a review too. */
   public boolean needsSample() {
     return !recovery.isRecovering() || recovery.hasRecurred();

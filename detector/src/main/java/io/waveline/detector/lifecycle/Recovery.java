@@ -72,6 +72,23 @@ final class Recovery {
     return longestGap > 0;
   }
 
+  /** Returns for how many more windows the fault may be in a pause, given its earlier ones. */
+  int countRemainingPauseWindows() {
+    return Math.max(0, computeMaxPauseWindows() - quietWindowCount);
+  }
+
+  private int computeMaxPauseWindows() {
+    return Math.min(2 * longestGap, MAX_QUIET_WINDOWS);
+  }
+
+  /**
+   * Continues the pauses of {@code former}, whose last window is {@code elapsedWindowCount} old.
+   */
+  void inheritPauses(Recovery former, int elapsedWindowCount) {
+    int latestGap = former.isRecovering() ? former.quietWindowCount + elapsedWindowCount : 0;
+    longestGap = Math.max(longestGap, Math.max(former.longestGap, latestGap));
+  }
+
   /** The count rises in each window that has a sign of the fault. */
   int getFaultyWindowCount() {
     return faultyWindowCount;
@@ -123,7 +140,7 @@ final class Recovery {
     // An alarm that has had evidence of its own since it was raised may be in a pause of its fault.
     boolean isOver =
         (isExplained && faultyWindowCount < ESTABLISHED_WINDOWS)
-            || quietWindowCount >= Math.clamp(2L * longestGap, minQuietCount, MAX_QUIET_WINDOWS);
+            || quietWindowCount >= Math.max(minQuietCount, computeMaxPauseWindows());
     if (!isRecovering() || !isOver) {
       return null;
     }

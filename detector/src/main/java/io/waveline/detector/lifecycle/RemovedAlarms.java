@@ -2,6 +2,7 @@ package io.waveline.detector.lifecycle;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.AlarmReason;
@@ -11,23 +12,51 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The open alarms of links that left the inventory, kept in case that change is reverted. */
+/**
+ * The open alarms of links that left the inventory, kept in case that change is reverted. The alarm
+ * of a renamed link also outlasts the pauses of its fault, until the new id has an alarm.
+ */
 public final class RemovedAlarms {
-  private record Entry(String linkId, OpenAlarm alarm, int windowCount) {}
+  /** {@code renamedLink} is the cable under its new id, or {@link Topology#NONE}. */
+  private record Entry(String linkId, OpenAlarm alarm, int windowCount, int renamedLink) {
+    boolean hasExpired() {
+      return windowCount
+          >= OpenAlarm.GRACE_WINDOWS
+              + (renamedLink == Topology.NONE ? 0 : alarm.countRemainingPauseWindows());
+    }
+
+    Entry withRenamedLink(int link) {
+      return new Entry(linkId, alarm, windowCount, link);
+    }
+  }
 
   private final List<Entry> entries = new ArrayList<>();
 
-  public void addAlarm(String linkId, OpenAlarm alarm) {
-    entries.add(new Entry(linkId, alarm, 0));
+  /** {@code renamedLink} is the cable under its new id, or {@link Topology#NONE}. */
+  public void addAlarm(String linkId, OpenAlarm alarm, int renamedLink) {
+    entries.add(new Entry(linkId, alarm, 0, renamedLink));
   }
 
   /** Adds an alarm that ends with this window, because its id now names another cable. */
   public void addExpiredAlarm(String linkId, OpenAlarm alarm) {
-    entries.addFirst(new Entry(linkId, alarm, OpenAlarm.GRACE_WINDOWS));
+    entries.addFirst(new Entry(linkId, alarm, OpenAlarm.GRACE_WINDOWS, Topology.NONE));
   }
 
   public List<String> listLinkIds() {
     return entries.stream().map(Entry::linkId).toList();
+  }
+
+  public boolean hasAlarmInGracePeriod() {
+    return entries.stream().anyMatch(entry -> entry.windowCount < OpenAlarm.GRACE_WINDOWS);
+  }
+
+  /** Call this before adding the alarms that {@code change} removes. */
+  public void changeTopology(TopologyChange change) {
+    entries.replaceAll(
+        entry ->
+            entry.renamedLink == Topology.NONE
+                ? entry
+                : entry.withRenamedLink(change.mapCable(entry.renamedLink)));
   }
 
   /** Removes the alarms whose links are in {@code topology}, and returns them by link. */
@@ -36,7 +65,7 @@ public final class RemovedAlarms {
     entries.removeIf(
         entry -> {
           int link = topology.findLink(entry.linkId);
-          if (link == Topology.NONE || entry.windowCount >= OpenAlarm.GRACE_WINDOWS) {
+          if (link == Topology.NONE || entry.hasExpired()) {
             return false;
           }
           alarms.put(link, entry.alarm);
@@ -45,15 +74,31 @@ public final class RemovedAlarms {
     return alarms;
   }
 
+  /**
+   * Passes the pauses of the fault from the former ids of {@code link} to its new {@code alarm}.
+   */
+  void transferPauses(int link, OpenAlarm alarm) {
+    for (int index = 0; index < entries.size(); index++) {
+      Entry entry = entries.get(index);
+      if (entry.renamedLink == link) {
+        alarm.inheritPauses(entry.alarm, entry.windowCount);
+        entries.set(index, entry.withRenamedLink(Topology.NONE));
+      }
+    }
+  }
+
   /** Counts one window and supersedes the alarms whose grace period is over. */
   List<AlarmChange> advanceWindow() {
-    entries.replaceAll(entry -> new Entry(entry.linkId, entry.alarm, entry.windowCount + 1));
-    List<AlarmChange> changes = new ArrayList<>();
-    while (!entries.isEmpty() && entries.getFirst().windowCount >= OpenAlarm.GRACE_WINDOWS) {
-      changes.add(
-          AlarmChange.supersede(
-              entries.removeFirst().linkId, AlarmReason.DRAINED, new Evidence(0, 0, 0)));
-    }
+    entries.replaceAll(
+        entry -> new Entry(entry.linkId, entry.alarm, entry.windowCount + 1, entry.renamedLink));
+    List<AlarmChange> changes =
+        entries.stream()
+            .filter(Entry::hasExpired)
+            .map(
+                entry ->
+                    AlarmChange.supersede(entry.linkId, AlarmReason.DRAINED, new Evidence(0, 0, 0)))
+            .toList();
+    entries.removeIf(Entry::hasExpired);
     return changes;
   }
 
@@ -62,7 +107,7 @@ public final class RemovedAlarms {
         entries,
         (entry, _) -> {
           entry.alarm.writeTo(writer.writeString(entry.linkId));
-          writer.writeVarLong(entry.windowCount);
+          writer.writeVarLong(entry.windowCount).writeInt(entry.renamedLink);
         });
   }
 
@@ -73,6 +118,7 @@ public final class RemovedAlarms {
                 new Entry(
                     reader.readString(),
                     OpenAlarm.readFrom(reader, version),
-                    reader.readVarInt())));
+                    reader.readVarInt(),
+                    version > 9 ? reader.readInt() : Topology.NONE)));
   }
 }

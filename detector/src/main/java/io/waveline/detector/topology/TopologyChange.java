@@ -92,12 +92,18 @@ public record TopologyChange(Topology previous, Topology current) {
         : Topology.NONE;
   }
 
+  /** Returns the link with the same interfaces at both ends, in either orientation. */
+  public int mapCable(int link) {
+    int target = mapDirectedLink(2 * link);
+    return (target != Topology.NONE && mapDirectedLink(2 * link + 1) == (target ^ 1))
+        ? target >> 1
+        : Topology.NONE;
+  }
+
   /** Returns whether the cable of {@code link} remains under another id. */
   public boolean hasOtherId(int link) {
-    int target = mapDirectedLink(2 * link);
-    return target != Topology.NONE
-        && mapDirectedLink(2 * link + 1) == (target ^ 1)
-        && !current.getLinkId(target >> 1).equals(previous.getLinkId(link));
+    int target = mapCable(link);
+    return target != Topology.NONE && !current.getLinkId(target).equals(previous.getLinkId(link));
   }
 
   /**
