@@ -21,3 +21,8 @@ equal in both, and the stream has no ids from which the kernel's order would fol
 Making every such route unknown was rejected: it would blind the one configuration in which FPM and the kernel agree through carrier flaps.
 
 **Test.** `FpmSourceTest.knowsNoInlineOrderThatDiffersFromTheKernelsGroup` is an expected failure.
+
+**Effect on alarms.** One of six simulated racks forwarded in the reverse order, or without one member, while its order counted as verified. Each run had
+one of twelve faults on an uplink. With egress interfaces in the records, all 24 runs named only the faulty link, and `MisreportedNextHopsTest` keeps two of them. Without
+interfaces, the reverse order gave a healthy link an alarm in 3 of 12 runs, and the lost member in none of 12. Five of those 24 faults got no alarm at all. Two of the
+three wrong alarms have the records of a fault on the sibling, as in known-13.
