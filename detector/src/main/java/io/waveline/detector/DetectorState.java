@@ -54,7 +54,7 @@ record DetectorState(
   private static final Section RATES = new Section("fabric_rates", 1);
   private static final Section EXPORTS = new Section("export_profile", 6);
   private static final int OLDEST_EXPORTS_VERSION = 2;
-  private static final Section WATCHLIST = new Section("watchlist", 10);
+  private static final Section WATCHLIST = new Section("watchlist", 11);
 
   private static final Section HOSTS = new Section("host_offsets", 1);
   private static final Section REFERENCES = new Section("reference_baselines", 2);

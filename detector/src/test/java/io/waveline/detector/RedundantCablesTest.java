@@ -53,6 +53,28 @@ final class RedundantCablesTest {
         .containsExactly(blockedLink.replace(" up", "") + " raised");
   }
 
+  /** No record names the cable toward the host, so nothing tells the two apart. */
+  @Test
+  void raisesNoAlarmOnTheSiblingOfACableThatBlocksSomeFlowsInBothDirections() {
+    assertThat(runPartialBlackhole(1, 30).listAlarmChanges()).isEmpty();
+  }
+
+  @Test
+  void namesACableThatBlocksSomeFlowsInBothDirections() {
+    assertThat(runPartialBlackhole(2, 10).listAlarmChanges()).containsExactly("h7-1 raised");
+  }
+
+  /** The faulty cable's outbound records are the survivors, and the sibling's lose their ACKs. */
+  private static RedundantFabric runPartialBlackhole(int leavesPerRack, int blockedPercent) {
+    RedundantFabric fabric = new RedundantFabric(leavesPerRack);
+    fabric.flowsPerWindow = 2000;
+    return fabric
+        .runWindows(HEALTHY_WINDOWS, HEALTHY)
+        .runUntilAlarmChange(
+            flow ->
+                (flow.octets % 100 < blockedPercent ? blockLink("h7-1") : HEALTHY).accept(flow));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aHostThatIsSlowOnBothCablesGetsNoAlarm(int leavesPerRack) {

@@ -15,6 +15,7 @@ import io.waveline.fabric.Topology;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -41,6 +42,7 @@ public final class CableComparison {
   /** The two directions carry different traffic, so a fault may show this much less in one. */
   private static final double MAX_DIRECTION_RATIO = 3;
 
+  private static final int FIRST_VERSION_WITH_METERING_SIDES = 11;
   private static final double CONFIDENCE_DEVIATIONS = 3;
   private static final double DOUBT_DEVIATIONS = 1.5;
   private static final List<CableStatistic> OUTLIER_STATISTICS = List.of(OUTLIERS, DEEP_OUTLIERS);
@@ -65,6 +67,9 @@ public final class CableComparison {
   private final float[] stallCounts = new float[2];
   private final float[] expectedStallCounts = new float[2];
 
+  /** By direction: whether the records come from the switch that receives on the cables. */
+  private final boolean[] isMeteredBehind = new boolean[2];
+
   void addWindow(WindowEvidence evidence, Observation observation) {
     CableCounts window = evidence.cables;
     if (!Arrays.equals(window.links, sums.links)) {
@@ -85,6 +90,13 @@ public final class CableComparison {
     addSums(window, weight);
     for (int direction = 0; direction < 2; direction++) {
       double testedCount = weight * window.sumCounts(direction, TESTED);
+      if (testedCount > 0) {
+        // The cable toward a host is also known from the record of the flow's first switch.
+        isMeteredBehind[direction] =
+            observation.getTopology().isHostLink(link)
+                ? direction == 0
+                : !window.isReportedBySender[direction];
+      }
       if (window.hasOuterRecords[direction]) {
         // Outer records have no healthy rate, so any share of them may be slow.
         expectedCounts[getIndex(direction, OUTLIERS)] += (float) testedCount;
@@ -178,6 +190,7 @@ public final class CableComparison {
     sums = CableCounts.NONE;
     likeSums = sums;
     listArrays().forEach(counts -> Arrays.fill(counts, 0));
+    Arrays.fill(isMeteredBehind, false);
   }
 
   void halveSums() {
@@ -202,6 +215,7 @@ public final class CableComparison {
   private void copySums(CableComparison source) {
     if (sums.links.length > 0 && Arrays.equals(sums.links, source.sums.links)) {
       addSums(source.sums, 1);
+      System.arraycopy(source.isMeteredBehind, 0, isMeteredBehind, 0, isMeteredBehind.length);
       for (int index = 0; index < listArrays().size(); index++) {
         float[] counts = source.listArrays().get(index);
         System.arraycopy(counts, 0, listArrays().get(index), 0, counts.length);
@@ -257,11 +271,15 @@ public final class CableComparison {
    * direction stall, the missing ones therefore count as stalled too.
    */
   private double getCount(int member, int direction, CableStatistic statistic) {
+    return likeSums.getCount(member, direction, statistic) + countDroppedFlows(member, direction);
+  }
+
+  /** Returns a lower bound of the flows that {@code member} dropped before they were metered. */
+  private double countDroppedFlows(int member, int direction) {
     double missingCount =
         missingCounts[2 * member + direction]
             - CONFIDENCE_DEVIATIONS * Math.sqrt(sums.sumCounts(direction, TESTED) + 1);
-    return likeSums.getCount(member, direction, statistic)
-        + ((missingCount > 0 && hasStalls(1 - direction)) ? missingCount : 0);
+    return (missingCount > 0 && hasStalls(1 - direction)) ? missingCount : 0;
   }
 
   private double sumCounts(int direction, CableStatistic statistic) {
@@ -308,15 +326,7 @@ public final class CableComparison {
             ownCount
                 * (getHealthyRate(direction, statistic)
                     + estimateMaxReplyRate(sibling, 1 - direction, boundShare));
-        evidence =
-            Math.max(
-                evidence,
-                compareRates(
-                    slowCount,
-                    ownCount,
-                    getCount(sibling, direction, statistic),
-                    getCount(sibling, direction, TESTED),
-                    1));
+        evidence = Math.max(evidence, compareWithSibling(member, sibling, direction, statistic));
         evidence =
             Math.max(
                 evidence,
@@ -327,6 +337,29 @@ public final class CableComparison {
       margin += evidence;
     }
     return margin;
+  }
+
+  /**
+   * Returns the evidence that the flows of {@code member} in {@code direction} are slow more often
+   * than the own flows of {@code sibling}. A switch that meters flows behind a blocking cable has
+   * only the survivors, which are healthy. The sibling's other direction then shows its rate.
+   */
+  private double compareWithSibling(
+      int member, int sibling, int direction, CableStatistic statistic) {
+    IntToDoubleFunction compareWithDirection =
+        siblingDirection ->
+            compareRates(
+                getCount(member, direction, statistic),
+                getCount(member, direction, TESTED),
+                getCount(sibling, siblingDirection, statistic),
+                getCount(sibling, siblingDirection, TESTED),
+                1);
+    double evidence = compareWithDirection.applyAsDouble(direction);
+    return isMeteredBehind[direction]
+            && hasStalls(1 - direction)
+            && countDroppedFlows(member, direction) == 0
+        ? Math.min(evidence, compareWithDirection.applyAsDouble(1 - direction))
+        : evidence;
   }
 
   /**
@@ -448,6 +481,7 @@ public final class CableComparison {
     if (sums.links.length > 0) {
       writer.writeVarLong(ownMember);
       listArrays().forEach(counts -> Codecs.writeFloats(writer, counts));
+      writer.writeBoolean(isMeteredBehind[0]).writeBoolean(isMeteredBehind[1]);
     }
   }
 
@@ -458,6 +492,10 @@ public final class CableComparison {
       ownMember = reader.readVarInt();
       missingCounts = new float[2 * sums.links.length];
       listArrays().forEach(counts -> Codecs.readFloats(reader, counts));
+      for (int direction = 0; direction < 2; direction++) {
+        isMeteredBehind[direction] =
+            version < FIRST_VERSION_WITH_METERING_SIDES || reader.readBoolean();
+      }
     }
   }
 }

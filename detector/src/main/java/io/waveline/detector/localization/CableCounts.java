@@ -36,7 +36,7 @@ final class CableCounts {
   final boolean[] hasOuterRecords = new boolean[2];
 
   /** By direction, in one window: whether the sending switches have reported the counts. */
-  private final boolean[] isReportedBySender = new boolean[2];
+  final boolean[] isReportedBySender = new boolean[2];
 
   private final float[] counts;
 

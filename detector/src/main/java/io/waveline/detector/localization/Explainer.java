@@ -26,7 +26,7 @@ public final class Explainer {
   private static final float PRIORITY_RETENTION = 0.85f;
 
   /** The prior cost of a cause, in nats. */
-  private static final double CAUSE_COST = 9;
+  static final double CAUSE_COST = 9;
 
   /** Open alarms are fitted first, so that a link with the same flows cannot take them over. */
   private static final double ALARM_STRENGTH = 1e7;

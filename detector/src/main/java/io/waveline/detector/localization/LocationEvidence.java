@@ -39,6 +39,8 @@ public final class LocationEvidence {
   /** Takes the place of the comparisons with the other cables of a bundle or a host. */
   public final CableComparison cables = new CableComparison();
 
+  final CablesInSeries cablesInSeries = new CablesInSeries();
+
   boolean isOpaque;
   private int windowCount;
 
@@ -76,6 +78,7 @@ public final class LocationEvidence {
     if (evidence.candidate.getScore() == 0) {
       return;
     }
+    cablesInSeries.addWindow(evidence, observation);
     for (int cell = 0; cell < dataRates.length; cell++) {
       dataRates[cell] += (float) evidence.rates[cell];
     }
@@ -109,6 +112,7 @@ public final class LocationEvidence {
 
   public void renumberLinks(IntUnaryOperator mapLink) {
     cables.clearSums();
+    cablesInSeries.renumberLinks(mapLink);
     TopologyChange.replaceKeys(sums, mapLink);
     sums.replaceAll((link, sum) -> new Comparison(link, sum.sharedGain, sum.advantage));
   }
@@ -123,6 +127,7 @@ public final class LocationEvidence {
     windowCount = 0;
     gain = 0;
     sums.clear();
+    cablesInSeries.clearSums();
     Arrays.fill(dataRates, 0);
   }
 
@@ -238,6 +243,7 @@ public final class LocationEvidence {
   private void halveSums() {
     gain /= 2;
     cables.halveSums();
+    cablesInSeries.halveSums();
     sums.replaceAll((link, sum) -> new Comparison(link, sum.sharedGain / 2, sum.advantage / 2));
   }
 
@@ -252,6 +258,7 @@ public final class LocationEvidence {
             (sum, _) ->
                 writer.writeVarLong(sum.link).writeFloat(sum.sharedGain).writeFloat(sum.advantage));
     cables.writeTo(writer);
+    cablesInSeries.writeTo(writer);
   }
 
   public void readFrom(BinaryReader reader, int version) {
@@ -264,6 +271,9 @@ public final class LocationEvidence {
         .forEach(sum -> sums.put(sum.link, sum));
     if (version > 5) {
       cables.readFrom(reader, version);
+    }
+    if (version > 10) {
+      cablesInSeries.readFrom(reader);
     }
   }
 }

@@ -2,7 +2,6 @@ package io.waveline.detector.localization;
 
 import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.rounds.CounterMap;
-import io.waveline.detector.rounds.OutlierFlow;
 import io.waveline.detector.rounds.PortCheck;
 import io.waveline.detector.rounds.Statistic;
 import io.waveline.detector.topology.ParallelLinks;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,11 +29,6 @@ import java.util.stream.Stream;
  */
 public final class Positions {
   private static final int MAX_NAMED_LINK_COUNT = 8;
-
-  /** A fault between switches rarely gives one host this share of at least this many slow flows. */
-  private static final double MIN_HOST_FLOW_SHARE = 0.9;
-
-  private static final int MIN_HOST_FLOW_COUNT = 8;
 
   private final Topology topology;
   private final RoutingView routing;
@@ -104,8 +97,8 @@ public final class Positions {
     location =
         addLinks(
             location,
-            findCablesInSeries(evidence),
-            "nearly all slow flows are those of one host, so the fault may be on that host's cable");
+            evidence.candidate.getLocation().cablesInSeries.findCables(link, topology),
+            "nearly all slow flows are those of a few hosts, so the fault may be on their cables");
     if (contradictedSwitches.isEmpty() && refutedSwitches.isEmpty()) {
       return location;
     }
@@ -303,32 +296,6 @@ public final class Positions {
             > linksByMember.size()
         ? linksByMember.stream().flatMapToInt(Arrays::stream).distinct().sorted()
         : IntStream.empty();
-  }
-
-  /**
-   * When one cable of a host fails, its other cables keep most of its flows healthy, and the slow
-   * ones can have an uplink of that cable's switch in common. Returns the cables to the candidate's
-   * lower switch of a host that has nearly all slow flows.
-   */
-  private IntStream findCablesInSeries(WindowEvidence evidence) {
-    if (!topology.hasMultihomedHosts()) {
-      return IntStream.empty();
-    }
-    List<OutlierFlow> flows =
-        PossiblePaths.sampleSlowMembers(evidence).stream()
-            .map(member -> member.flow.record)
-            .toList();
-    IntPredicate hasNearlyAllFlows =
-        host ->
-            (double)
-                    flows.stream()
-                        .filter(flow -> flow.sourceHost() == host || flow.destinationHost() == host)
-                        .count()
-                >= Math.max(MIN_HOST_FLOW_COUNT, MIN_HOST_FLOW_SHARE * flows.size());
-    return topology
-        .listLinks(topology.getSourceDevice(2 * evidence.link))
-        .filter(cable -> topology.isHostLink(cable) && topology.isMultihomedLink(cable))
-        .filter(cable -> hasNearlyAllFlows.test(topology.getSourceDevice(2 * cable)));
   }
 
   private IntStream findCrossedLinks(
