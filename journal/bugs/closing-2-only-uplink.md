@@ -1,4 +1,4 @@
-# closing-2, closing-3: a stop of a switch and a fault of its only uplink are still confused
+# closing-2, closing-3: a stop of a switch and a fault of its only uplink were confused
 
 **Found by** an independent model testing the latest fixes.
 
@@ -7,6 +7,13 @@
 - closing-2: with export at every hop in both directions, one `in_service_upgrade` of 6.5 s raised an alarm on the healthy uplink (seed 11994), as did 1 of 36 stops.
 - closing-3: 5 of 16 real blackholes and flapping faults of such an uplink got their alarm 45 s later than with analysis version 12 (seed 7085). Two faults of 35 s got only an advisory.
 
-**Cause.** From the code, `StoppedSwitches` decides from one window's flows within the rack. Flows from after the stop remove the doubt, and a low rate of stalls never does. closing-3 is the cost of the fix of detector-5, which stays because it reduced the runs with a false alarm from 9 to 1 of 12.
+**Cause.** `StoppedSwitches` took the absence of stalled local flows for a switch that forwards. A stopped switch does not meter the local flows that it blocks, while other switches meter the uplink's. In the reported run, the window had 68 stalled flows on the uplink and none within the rack. The local flows from after the stop then gave 9 nats. For closing-3, the same test was the only way to end the doubt, and needed many stalls in one window.
 
-**Open.** No fix has been tried, and it has no test yet.
+**Fix.** A stop is one outage of all flows, and either property can now refute it.
+
+- `SingleOutage` finds the longest run of stalled flows on the uplink. A fault that has 20 nats outside that run and its backoff is no single stop. In the 58 wins that 120 stops had, the flows outside never gave over 0 nats.
+- Local flows count only if a far higher share of them passes than of the uplink's flows, each against its baseline. That evidence is summed over the episode, in version 11 of the section `watchlist`, and the threshold is 6 nats.
+
+**Test.** `sole-uplink-stop:11994` and `sole-uplink-faults:7085` in `regressions/runs.txt`, which failed before. The two faults of 35 s get their alarms after 10 and 15 s.
+
+**Cost.** In 40 runs with 120 stops, false alarms fell from 1 to 0. In 40 runs with 80 faults on only uplinks, all got an alarm instead of 74, on average 12.5 s sooner. Complete blackholes in both directions took 21 s instead of 15 s. The fix was developed on these runs.

@@ -10,6 +10,8 @@
 
 **Cost.** Of 24 blackholes and flapping faults on such uplinks, 7 flapping ones got their alarm 5 to 50 s later, and `suspected_fault` meanwhile. The 48 upgrades now caused 17 advisories instead of 2, and one alarm, near two upgrades 72 s apart.
 
+The test of the flows within the rack was later [replaced](closing-2-only-uplink.md).
+
 ## Nine alarms that were open two minutes after their fault
 
 The same 120 runs had these. One no longer repeated, and none of the other eight is an error of logic.

@@ -111,6 +111,10 @@ public record CandidateUpdater(Watchlist watchlist, Observation observation) {
     }
   }
 
+  public void addForwardingEvidence(Candidate candidate, double evidence) {
+    candidate.getEpisode().forwardingEvidence += (float) evidence;
+  }
+
   public void setPolicyState(Candidate candidate, PolicyState state) {
     candidate.getEpisode().policyState = state;
   }

@@ -76,6 +76,9 @@ public final class Episode {
   /** The recent mean of {@link LocalCoverage#getSubtreeCoverage}. */
   float coverage = 1;
 
+  /** In nats, that the switch below a sole uplink forwards the flows between its downlinks. */
+  float forwardingEvidence;
+
   /** By direction. */
   final List<LoadSums> loads = List.of(new LoadSums(), new LoadSums());
 
@@ -103,6 +106,10 @@ public final class Episode {
 
   public float getCoverage() {
     return coverage;
+  }
+
+  public float getForwardingEvidence() {
+    return forwardingEvidence;
   }
 
   public Hysteresis getHysteresis() {
@@ -146,6 +153,7 @@ public final class Episode {
       }
       hostPairs.halveCounts();
       siblings.halveSums();
+      forwardingEvidence /= 2;
     }
   }
 
@@ -220,6 +228,7 @@ public final class Episode {
     if (establishedCause != null) {
       establishedCause.writeTo(writer);
     }
+    writer.writeFloat(forwardingEvidence);
   }
 
   static Episode readFrom(BinaryReader reader, int version) {
@@ -248,6 +257,7 @@ public final class Episode {
     if (version > 6) {
       episode.establishedCause = reader.readBoolean() ? EstablishedCause.readFrom(reader) : null;
     }
+    episode.forwardingEvidence = version > 10 ? reader.readFloat() : 0;
     return episode;
   }
 }

@@ -61,6 +61,8 @@ record Decider(
 
   private void updateCandidate(Assessment assessment) {
     Candidate candidate = assessment.candidate();
+    updater.addForwardingEvidence(
+        candidate, StoppedSwitches.computeForwardingEvidence(candidate.getLink(), observation));
     assessment
         .attribution()
         .ifPresentOrElse(

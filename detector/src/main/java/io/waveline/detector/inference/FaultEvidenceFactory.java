@@ -251,7 +251,7 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
         observation.getTopology().isRedundantLink(link)
             ? fault.findLatestStartMs()
             : Long.MAX_VALUE,
-        StoppedSwitches.mayBeStoppedBelow(link, observation),
+        StoppedSwitches.mayBeStoppedBelow(candidate, fault, observation),
         Collections.unmodifiableMap(margins));
   }
 }

@@ -2,6 +2,7 @@ package io.waveline.detector.inference;
 
 import io.waveline.detector.attribution.Attribution;
 import io.waveline.detector.attribution.causes.LinkFault;
+import io.waveline.detector.candidate.Candidate;
 import io.waveline.detector.candidate.Siblings;
 import io.waveline.detector.conclusion.Conclusion;
 import io.waveline.detector.observation.Observation;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -33,11 +35,14 @@ final class StoppedSwitches {
   /** Every flow of a switch with two links crosses both. */
   private static final int MIN_LINK_COUNT = 3;
 
-  /** The stall rate of a working switch's local flows, as a share of its blocked uplink's. */
-  private static final double FORWARDING_RATE_RATIO = 0.07;
+  /** A stopped switch passes at most this multiple of the uplink's share of its local flows. */
+  private static final double MAX_PASSED_SHARE_RATIO = 2;
+
+  /** The difference of two counts is inexact, so this share of the local flows may always pass. */
+  private static final double MIN_PASSED_SHARE = 0.07;
 
   /** A Poisson log-likelihood ratio in nats, against local flows that stall like the uplink's. */
-  private static final double MIN_FORWARDING_EVIDENCE = 3;
+  private static final double MIN_FORWARDING_EVIDENCE = 6;
 
   /**
    * The flows whose data crosses one or several links.
@@ -45,13 +50,15 @@ final class StoppedSwitches {
    * @param certainCount those that no opaque hash may have sent over another link
    */
   private record LinkFlows(double flowCount, double stalledCount, double certainCount) {
-    static final LinkFlows NONE = new LinkFlows(0, 0, 0);
-
     LinkFlows addFlows(LinkFlows other) {
       return new LinkFlows(
           flowCount + other.flowCount,
           stalledCount + other.stalledCount,
           certainCount + other.certainCount);
+    }
+
+    double countPassedFlows() {
+      return flowCount - stalledCount;
     }
 
     boolean isBlocked() {
@@ -61,7 +68,7 @@ final class StoppedSwitches {
 
     boolean passesFlows() {
       double expectedCount = (1 - MIN_STALLED_SHARE) * flowCount;
-      return flowCount - stalledCount
+      return countPassedFlows()
           > 1 + expectedCount + STANDARD_ERROR_COUNT * Math.sqrt(expectedCount);
     }
   }
@@ -113,35 +120,73 @@ final class StoppedSwitches {
   }
 
   /**
-   * Returns whether {@code link} is the only uplink of its lower switch with flows, and this window
-   * does not show that switch forwarding. Such a link explains nearly all stalls on the downlinks,
-   * so that they cannot vote. Only the local flows, which enter and leave by a downlink, tell the
-   * link from the switch. They are the difference between the counts of the two tiers.
+   * Returns whether the candidate is the only uplink of its lower switch with flows, and a stop of
+   * that switch is not ruled out. Such a link explains nearly all stalls on the downlinks, so that
+   * they cannot vote. A stop is one outage of all flows, including those between the downlinks.
    */
-  static boolean mayBeStoppedBelow(int link, Observation observation) {
-    Topology topology = observation.getTopology();
-    if (topology.isHostLink(link)) {
+  static boolean mayBeStoppedBelow(Candidate candidate, LinkFault fault, Observation observation) {
+    if (!isSoleUplink(candidate.getLink(), observation)) {
       return false;
     }
-    LinkCounts counts = observation.counts();
-    int device = Siblings.getEndDevice(topology, link, 0);
-    LinkFlows downlinks = LinkFlows.NONE;
-    for (int port = 0; port < topology.getPortCount(device); port++) {
-      int egressLink = topology.getEgressLink(device, port);
-      if (topology.getTier(topology.getTargetDevice(egressLink)) < topology.getTier(device)) {
-        downlinks = downlinks.addFlows(countDirectedFlows(egressLink ^ 1, counts));
-      } else if (egressLink >> 1 != link && countDirectedFlows(egressLink, counts).flowCount > 0) {
-        return false;
-      }
+    // A switch can stop twice, so the local flows may also refute the link's fault.
+    return candidate.getEpisode().getForwardingEvidence()
+        < (fault.exceedsSingleOutage() ? -MIN_FORWARDING_EVIDENCE : MIN_FORWARDING_EVIDENCE);
+  }
+
+  /**
+   * Returns this window's evidence in nats that the switch below a sole uplink forwards, or 0 for
+   * another link. Its local flows, which enter and leave by a downlink, are the difference between
+   * the counts of the two tiers. A stopped switch may not meter them, and those from before and
+   * after its stop pass, so only a higher share of passing flows than the uplink's is evidence.
+   */
+  static double computeForwardingEvidence(int link, Observation observation) {
+    if (!isSoleUplink(link, observation)) {
+      return 0;
     }
-    LinkFlows uplink = countDirectedFlows(2 * link, counts);
-    double localFlowCount = Math.max(0, downlinks.flowCount - uplink.flowCount);
-    double localStalledCount = Math.max(0, downlinks.stalledCount - uplink.stalledCount);
-    double expectedCount = localFlowCount * uplink.stalledCount / Math.max(1, uplink.flowCount);
-    double forwardingEvidence =
-        (1 - FORWARDING_RATE_RATIO) * expectedCount
-            + localStalledCount * FastLog.log(FORWARDING_RATE_RATIO);
-    return forwardingEvidence < MIN_FORWARDING_EVIDENCE;
+    IntToDoubleFunction countPassedFlows =
+        directedLink -> countDirectedFlows(directedLink, observation.counts()).countPassedFlows();
+    IntToDoubleFunction getUsualCount =
+        directedLink -> observation.baselines().getMeanExposure(directedLink, Severity.SEVERE);
+    double stoppedShare =
+        Math.clamp(
+            MAX_PASSED_SHARE_RATIO
+                * (countPassedFlows.applyAsDouble(2 * link) + 1)
+                / (getUsualCount.applyAsDouble(2 * link) + 1),
+            MIN_PASSED_SHARE,
+            1);
+    Topology topology = observation.getTopology();
+    return -countLocalFlows(link, topology, countPassedFlows) * FastLog.log(stoppedShare)
+        - countLocalFlows(link, topology, getUsualCount) * (1 - stoppedShare);
+  }
+
+  private static double countLocalFlows(
+      int uplink, Topology topology, IntToDoubleFunction countFlows) {
+    double enteringCount =
+        listEgressLinks(uplink, /* isDownward= */ true, topology)
+            .mapToDouble(egressLink -> countFlows.applyAsDouble(egressLink ^ 1))
+            .reduce(0, Double::sum);
+    return Math.max(0, enteringCount - countFlows.applyAsDouble(2 * uplink));
+  }
+
+  private static boolean isSoleUplink(int link, Observation observation) {
+    return !observation.getTopology().isHostLink(link)
+        && listEgressLinks(link, /* isDownward= */ false, observation.getTopology())
+            .filter(egressLink -> egressLink >> 1 != link)
+            .allMatch(other -> countDirectedFlows(other, observation.counts()).flowCount == 0);
+  }
+
+  /**
+   * Returns the links by which the lower switch of {@code link} sends to a lower tier, or the
+   * others.
+   */
+  private static IntStream listEgressLinks(int link, boolean isDownward, Topology topology) {
+    int device = Siblings.getEndDevice(topology, link, 0);
+    return UntracedPaths.listEgressLinks(device, topology)
+        .filter(
+            egressLink ->
+                isDownward
+                    == (topology.getTier(topology.getTargetDevice(egressLink))
+                        < topology.getTier(device)));
   }
 
   /** The link with most stalled flows may alone block those of the switch's other tier. */

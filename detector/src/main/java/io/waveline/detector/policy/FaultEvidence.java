@@ -96,8 +96,8 @@ public record FaultEvidence(
    * @param hostActivityEvidence for a host that starts flows during the outages of its link
    * @param ownStallsUntilMs the latest time from which on the flows that began, with all unanswered
    *     ones, show the fault; {@link Long#MAX_VALUE} if the link has no redundant cable
-   * @param mayBeStoppedSwitch whether the link is its switch's only uplink with flows, and no other
-   *     flows of this window show that the switch forwards
+   * @param mayBeStoppedSwitch whether the link is its switch's only uplink with flows, and the
+   *     flows do not rule out a stop of that switch
    * @param margins by the name of each other cause: the evidence for the fault against it
    */
   public record Flows(

@@ -12,6 +12,7 @@ import io.waveline.detector.attribution.model.FlowSelection;
 import io.waveline.detector.attribution.model.Impairment;
 import io.waveline.detector.attribution.model.Mechanism;
 import io.waveline.detector.attribution.sample.LinkFlow;
+import io.waveline.detector.attribution.sample.SingleOutage;
 import io.waveline.window.verdict.Symptom;
 import java.util.OptionalLong;
 import java.util.function.ToDoubleFunction;
@@ -163,6 +164,13 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
       }
     }
     return 0;
+  }
+
+  /** Returns whether the fault also shows in the flows outside the longest {@link SingleOutage}. */
+  public boolean exceedsSingleOutage() {
+    SingleOutage longest = SingleOutage.findLongest(flows.listFlows());
+    return flows.filterFlows(flow -> !longest.explainsFlow(flow)).sumLogRatios(fit)
+        >= ONSET_EVIDENCE;
   }
 
   /** Returns the service port with most evidence for the fault. There must be a flow. */
