@@ -15,12 +15,13 @@ distinct sets of paths, so it does not depend on which classes a node has kept f
 
 ## The same mistake elsewhere
 
-Found by reading the other users of a host's address.
+Found by reading the other users of a host's address, and by running the detector's tests with a second address for each host.
 
 | Code | Mistake | Fix | Test |
 | --- | --- | --- | --- |
 | `PossiblePaths.createKey` | The localization traced slow flows again with one address of each host, whichever the flow had. After a drain, it did not recognize the flows that had left the faulty uplink, and the healthy uplink got an alarm | If any host has several addresses or a prefix, an outlier carries its addresses | `ReroutedFlowsTest.tracesTheEarlierPathWithTheAddressesOfTheFlow` |
-| `CounterPoller`, `trace` with a name, `TopologyChange`, `RouteProbes`, `Detours` | The first address of a host's prefix can be in a longer prefix of another host. That host then got the counters or the trace | `Topology.getHostAddress` returns an address that belongs to the host | `CounterPollerTest.keepsTheCountersOfAHostWhosePrefixBeginsWithAnotherHostsAddress`, `BundledTopologyTest` |
+| `RouteProbes`, `Detours` | Random flows used one address of each host. If that had no route, a blackhole under packet sampling got no alarm | They draw from all of a host's prefixes | `MissingTrafficTest.raisesAnAlarmForABlackholeIfOneAddressOfEachHostHasNoRoute` |
+| `CounterPoller`, `trace` with a name, `TopologyChange` | The first address of a host's prefix can be in a longer prefix of another host. That host then got the counters or the trace | `Topology.getHostAddress` returns an address that belongs to the host | `CounterPollerTest.keepsTheCountersOfAHostWhosePrefixBeginsWithAnotherHostsAddress`, `BundledTopologyTest` |
 
 In such inventories a retained outlier takes 32 more bytes, and an exchanged one about 16 more for IPv4. Other inventories are unaffected.
 

@@ -53,6 +53,15 @@ class MissingTrafficTest {
         .containsExactly(UPLINK + " raised", UPLINK + " RECOVERED");
   }
 
+  @Test
+  void raisesAnAlarmForABlackholeIfOneAddressOfEachHostHasNoRoute() {
+    fabric.hasManagementAddresses = true;
+
+    fabric.runWindows(2, HEALTHY).runWindows(8, dropFlows(flow -> flow.crosses(UPLINK)));
+
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void raisesNoAlarmForAMemberThatLacpHasDeactivated(boolean isActive) {

@@ -252,6 +252,21 @@ public final class Topology {
         host, Objects.requireNonNull(getDevice(host).address()));
   }
 
+  /**
+   * Returns the address of device {@code host} that {@code randomBits} select. Each of its prefixes
+   * is equally likely, because their routes may differ and any of them may carry the traffic.
+   */
+  public IpAddress selectHostAddress(int host, long randomBits) {
+    List<Prefix> prefixes = listPrefixes(host);
+    Prefix prefix = prefixes.get((int) ((randomBits >>> Integer.SIZE) % prefixes.size()));
+    IpAddress first = prefix.address();
+    IpAddress last = prefix.getLastAddress();
+    IpAddress address =
+        new IpAddress(
+            first.high() | (last.high() & randomBits), first.low() | (last.low() & randomBits));
+    return findHost(address) == host ? address : getHostAddress(host);
+  }
+
   /** Returns whether a switch has a {@link Device#getVtepAddress VTEP address}. */
   public boolean hasVteps() {
     return Arrays.stream(switches).anyMatch(device -> device.getVtepAddress() != null);

@@ -66,6 +66,16 @@ final class BundledTopologyTest {
   }
 
   @Test
+  void selectsAddressesFromAllPrefixesOfAHostAndFromNoOtherHost() {
+    int host = topology.findDevice("dual");
+
+    assertThat(new Random(1).longs(200).mapToObj(bits -> topology.selectHostAddress(host, bits)))
+        .allMatch(address -> topology.findHost(address) == host)
+        .contains(IpAddress.parse("10.0.0.1"), IpAddress.parse("fd00::1"))
+        .anyMatch(Prefix.parse("10.8.0.128/25")::contains);
+  }
+
+  @Test
   void bundlesLinksWithOneLagOrOneHost() {
     Bundles bundles = topology.getBundles();
     assertThat(listIds(bundles.findEgressLinks(topology.findDevice("s1"), 501)))

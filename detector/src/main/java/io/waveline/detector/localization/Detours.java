@@ -157,7 +157,9 @@ final class Detours {
     FlowKey key = passage.key;
     return new FlowKey(
         key.source(),
-        hasAnyDestination ? topology.getHostAddress(host) : key.destination(),
+        hasAnyDestination
+            ? topology.selectHostAddress(host, HashCommon.murmurHash3((long) hash))
+            : key.destination(),
         hash >>> Short.SIZE,
         key.destinationPort(),
         key.protocol());

@@ -34,6 +34,8 @@ final class RouteProbes {
   /** Its sequence is specified, and so is the same on every node. */
   private final Random random = new Random(1);
 
+  private final Random addressRandom = new Random(2);
+
   private final Map<Integer, int[]> lowerDevicesBySwitch = new HashMap<>();
   private final List<FlowKey> probes;
 
@@ -106,7 +108,7 @@ final class RouteProbes {
   /** Draws a host below {@code end}, or any host if that is the upper end of the link. */
   private IpAddress drawAddress(int end, int otherEnd) {
     int host = topology.getTier(end) > topology.getTier(otherEnd) ? drawHost() : drawHostBelow(end);
-    return topology.getHostAddress(host);
+    return topology.selectHostAddress(host, addressRandom.nextLong());
   }
 
   private int drawHost() {
