@@ -226,6 +226,7 @@ public final class Pipeline {
     leader.assignWitnesses().forEach(channel::sendWitnessRequest);
     services.segments().setRepairThrottled(owner.hasBacklog());
     services.segments().setWorkBacklogMs(analyses.estimateBacklogMs());
+    owner.onTick();
     lookup.evictUnusedWindows();
     server.closeDeadConnections();
   }

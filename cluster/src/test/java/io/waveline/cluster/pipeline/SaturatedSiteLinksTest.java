@@ -39,9 +39,39 @@ class SaturatedSiteLinksTest {
   /** About 2.5 times what {@link #HIGH_COPY_COUNT} needs without a backlog. */
   private static final long LINK_BYTES_PER_SECOND = 400_000;
 
+  /** With copies across zones, these take two thirds of the links without a backlog. */
+  private static final int MEDIUM_COPY_COUNT = 25;
+
   private boolean copiesAcrossZones;
 
-  /** The other tests publish this load with {@code copies_across_zones: false}. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.1})
+  void publishesAndAcknowledgesABacklogIfTheLinksCanCarryTheCopies(double dropProbability) {
+    copiesAcrossZones = CopyPolicy.DEFAULT.acrossZones();
+
+    Deployment deployment =
+        startBacklog(1, dropProbability, MEDIUM_COPY_COUNT, /* isLive= */ false);
+
+    assertThat(countUnpublishedWindows(deployment.cluster(), END_WINDOW - 12))
+        .as("unpublished windows a minute after the outage")
+        .isLessThanOrEqualTo(2);
+    // The links need 80 s for the copies of all windows since the outage.
+    assertThat(
+            deployment
+                .cluster()
+                .simulation
+                .runUntil(
+                    () -> deployment.senders().stream().allMatch(TestSender::isResolved), 120_000))
+        .as("outcomes of all messages")
+        .isTrue();
+    assertThat(deployment.senders())
+        .allSatisfy(sender -> assertThat(sender.getOutcomeCounts()).containsOnlyKeys(ACKED));
+  }
+
+  /**
+   * The other tests publish this load with {@code copies_across_zones: false}. With its copies, it
+   * needs 1.6 times the links' rate.
+   */
   @Test
   @ExpectedFailure(bug = "copies-fill-site-links", message = "unpublished windows")
   void publishesABacklogWithTheDefaultCopyPolicy() {

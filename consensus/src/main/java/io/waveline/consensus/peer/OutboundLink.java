@@ -129,10 +129,11 @@ final class OutboundLink implements Connection.Handler {
     openRequests.put(requestId, new OpenRequest(onResponse, onFailure, timeout));
   }
 
-  void checkHealth(long nowMs, @Nullable Endpoint presentAddress) {
+  /** {@code extraTimeoutMs} applies to pings, and not to the handshake. */
+  void checkHealth(long nowMs, @Nullable Endpoint presentAddress, long extraTimeoutMs) {
     if (!address.equals(presentAddress)) {
       close(false);
-    } else if (nowMs >= answerDeadlineMs) {
+    } else if (nowMs - (pingCount > 0 ? extraTimeoutMs : 0) >= answerDeadlineMs) {
       close(true);
     } else if (openRequests.isEmpty() && nowMs - lastSendMs >= IDLE_TIMEOUT_MS) {
       close(false);

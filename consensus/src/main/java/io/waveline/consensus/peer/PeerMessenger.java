@@ -62,6 +62,7 @@ public final class PeerMessenger {
   private final Map<Integer, InboundLink> latestInboundLinks = new HashMap<>();
   private final Map<Channel, Long> sentBytes = new EnumMap<>(Channel.class);
   private final Map<Channel, Long> receivedBytes = new EnumMap<>(Channel.class);
+  private final Map<Channel, Long> extraTimeoutsMs = new EnumMap<>(Channel.class);
   private long nextJumboAdvanceMs = Long.MIN_VALUE;
 
   /** Starts listening on {@code listenAddress}; peers connect to {@code localAddress}. */
@@ -110,6 +111,11 @@ public final class PeerMessenger {
   /** Sets who is told a peer's id when a connection to it failed, and messages may be lost. */
   public void setFailureListener(Channel channel, IntConsumer listener) {
     failureListeners.put(channel, listener);
+  }
+
+  /** Sets how much longer a connection of {@code channel} may leave a ping unanswered. */
+  public void setExtraTimeoutMs(Channel channel, long timeoutMs) {
+    extraTimeoutsMs.put(channel, timeoutMs);
   }
 
   /** Sets the address for new connections to a peer. A connection from the peer also does. */
@@ -403,7 +409,12 @@ public final class PeerMessenger {
   private void checkTimeouts() {
     long nowMs = loop.getMonotonicMs();
     new LinkedHashMap<>(outboundLinks)
-        .forEach((key, link) -> link.checkHealth(nowMs, findAddress(key.peerId())));
+        .forEach(
+            (key, link) ->
+                link.checkHealth(
+                    nowMs,
+                    findAddress(key.peerId()),
+                    extraTimeoutsMs.getOrDefault(key.channel(), 0L)));
     inboundLinks.removeIf(link -> link.closeIfIdle(nowMs));
     if (nowMs >= nextJumboAdvanceMs
         && outboundLinks.values().stream().anyMatch(link -> link.isPongLate(nowMs))) {

@@ -78,6 +78,7 @@ final class OwnerQueue {
     Request request = sentById.get(requestId);
     if (request != null) {
       backlog.setReceipt(request, true);
+      request.overdueCheckCount = 0;
     }
   }
 

@@ -160,6 +160,20 @@ final class HolderSelector {
             .noneMatch(this::hasMajorityWithoutZone);
   }
 
+  /** Returns whether messages span zones, and only {@code memberId} is outside this node's. */
+  boolean addsRequiredZone(int memberId, List<Integer> holderIds) {
+    return policy.acrossZones()
+        && isInOtherZone(memberId)
+        && holderIds.stream().noneMatch(this::isInOtherZone);
+  }
+
+  private boolean isInOtherZone(int memberId) {
+    return membership
+        .findMember(memberId)
+        .filter(member -> !member.zone().equals(membership.getLocalMember().zone()))
+        .isPresent();
+  }
+
   private boolean hasMajorityWithoutZone(String zone) {
     return membership.getMembers().stream()
             .filter(member -> membership.isVoter(member.id()) && !member.zone().equals(zone))

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -26,7 +27,6 @@ import java.util.function.Predicate;
  * could hold both other copies of a segment.
  */
 final class SegmentCatchUp {
-  private static final int MAX_CONCURRENT_FETCHES = 8;
   private static final long UNREACHABLE_TIMEOUT_MS = 15_000;
 
   /**
@@ -47,6 +47,7 @@ final class SegmentCatchUp {
   private final SegmentTransport transport;
   private final HolderSelector selector;
   private final SegmentRepair repair;
+  private final IntSupplier maxFetchCount;
   private final LongSupplier nextWindowMs;
   private final BiConsumer<Long, Consumer<Predicate<SegmentId>>> findUnusedSegments;
   private final Consumer<Result> onFinished;
@@ -76,6 +77,7 @@ final class SegmentCatchUp {
       SegmentTransport transport,
       HolderSelector selector,
       SegmentRepair repair,
+      IntSupplier maxFetchCount,
       LongSupplier nextWindowMs,
       BiConsumer<Long, Consumer<Predicate<SegmentId>>> findUnusedSegments,
       Map<Integer, Long> failureStartTimesMs,
@@ -86,6 +88,7 @@ final class SegmentCatchUp {
     this.transport = transport;
     this.selector = selector;
     this.repair = repair;
+    this.maxFetchCount = maxFetchCount;
     this.nextWindowMs = nextWindowMs;
     this.findUnusedSegments = findUnusedSegments;
     this.onFinished = onFinished;
@@ -257,8 +260,7 @@ final class SegmentCatchUp {
   }
 
   private void startFetches() {
-    while (!queue.isEmpty()
-        && openRequestCount < (repair.isThrottled() ? 1 : MAX_CONCURRENT_FETCHES)) {
+    while (!queue.isEmpty() && openRequestCount < maxFetchCount.getAsInt()) {
       Map.Entry<SegmentId, Deque<Integer>> next = queue.remove();
       if (repair.needsCopy(next.getKey())) {
         openRequestCount++;

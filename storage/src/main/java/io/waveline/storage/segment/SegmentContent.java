@@ -36,6 +36,10 @@ public record SegmentContent(List<byte[]> parts, ContentHash hash, int checksum)
 
   /** Returns the time that a copy takes on the slowest usable network and disk. */
   long estimateMaxTransferMs() {
-    return parts.stream().mapToLong(part -> part.length).sum() / MIN_BYTES_PER_MS;
+    return getByteCount() / MIN_BYTES_PER_MS;
+  }
+
+  long getByteCount() {
+    return parts.stream().mapToLong(part -> part.length).sum();
   }
 }

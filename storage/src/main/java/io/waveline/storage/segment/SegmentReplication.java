@@ -125,7 +125,8 @@ public final class SegmentReplication {
     } else if (!holderIds.isEmpty()) {
       timer =
           loop.schedule(
-              LAG_TIMEOUT_MS + content.estimateMaxTransferMs(), this::replacePendingHolders);
+              LAG_TIMEOUT_MS + transport.estimateMaxTransferMs(id.kind(), content),
+              this::replacePendingHolders);
     }
   }
 
@@ -154,6 +155,7 @@ public final class SegmentReplication {
           && triedIds.add(holderId)) {
         pendingIds.add(holderId);
         Runnable recordEnd = selector.recordWrite(holderId);
+        long startMs = loop.getMonotonicMs();
         int writeNumber = ++writeCount;
         writeNumbers.putIfAbsent(holderId, writeNumber);
         transport.writeCopy(
@@ -162,6 +164,10 @@ public final class SegmentReplication {
             fragments == null ? content : fragments.takeFragment(),
             synced -> {
               recordEnd.run();
+              if (id.kind() != SegmentKind.INDEX
+                  && selector.addsRequiredZone(holderId, holderIds)) {
+                transport.recordCrossZoneCopy(startMs, content, synced);
+              }
               if (writeNumber >= writeNumbers.getOrDefault(holderId, Integer.MAX_VALUE)) {
                 finishWrite(holderId, synced);
               }

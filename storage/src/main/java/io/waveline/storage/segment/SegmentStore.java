@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 
 /** One node's access to the cluster's segments. Used only on the event loop. */
 public final class SegmentStore {
+  public static final int MAX_CONCURRENCY = 8;
+
   static final int COPY_COUNT = 3;
 
   private static final long RETENTION_PERIOD_MS = 2_000;
@@ -37,6 +39,7 @@ public final class SegmentStore {
   private final HolderSelector selector;
   private final SegmentRepair repair;
   private final SegmentCopies copies;
+  private int concurrencyLimit;
 
   /**
    * Scans the local files, which blocks, and starts serving peers.
@@ -53,6 +56,7 @@ public final class SegmentStore {
       SegmentUsage usage)
       throws IOException {
     this.nextWindowMs = nextWindowMs;
+    concurrencyLimit = policy.acrossZones() ? 1 : MAX_CONCURRENCY;
     loop = environment.loop();
     localId = messenger.getLocalId();
     dataLog = new SegmentLog(environment, SegmentKind.DATA, retention, nextWindowMs);
@@ -84,6 +88,7 @@ public final class SegmentStore {
                         transport,
                         selector,
                         repair,
+                        () -> getMaxFetchCount(membership.areCopiesMissing()),
                         nextWindowMs,
                         (windowMs, onResult) -> usage.findUnusedSegments(this, windowMs, onResult),
                         failureStartTimesMs,
@@ -129,6 +134,19 @@ public final class SegmentStore {
     return selector.selectMessageKind();
   }
 
+  /** Returns whether this node's latest copies took seconds to reach another zone. */
+  public boolean areCrossZoneCopiesSlow() {
+    return transport.areCrossZoneCopiesSlow();
+  }
+
+  /**
+   * Returns how many segments should be under way at a time. With copies across zones it starts at
+   * 1, and grows with each segment that is stored while those are not slow.
+   */
+  public int getConcurrencyLimit() {
+    return areCrossZoneCopiesSlow() ? 1 : concurrencyLimit;
+  }
+
   /** Returns the id that {@link #store} gives to the content with {@code hash}. */
   public SegmentId createId(SegmentKind kind, long windowStartMs, ContentHash hash) {
     return new SegmentId(kind, windowStartMs, localId, hash);
@@ -142,7 +160,19 @@ public final class SegmentStore {
       Consumer<StoredSegment> onStored) {
     SegmentId id = createId(kind, windowStartMs, content.hash());
     SegmentReplication replication =
-        new SegmentReplication(loop, transport, selector, id, content, onStored);
+        new SegmentReplication(
+            loop,
+            transport,
+            selector,
+            id,
+            content,
+            stored -> {
+              if (kind != SegmentKind.INDEX) {
+                concurrencyLimit =
+                    areCrossZoneCopiesSlow() ? 1 : Math.min(MAX_CONCURRENCY, concurrencyLimit + 1);
+              }
+              onStored.accept(stored);
+            });
     replication.start();
     return replication;
   }
@@ -200,6 +230,11 @@ public final class SegmentStore {
     repair.setThrottled(throttled);
   }
 
+  /** For a while, repair fetches only the copies that a change of the live members has lost. */
+  public void recordBusyPeriod() {
+    repair.recordBusyPeriod();
+  }
+
   /** Returns whether this process has read and checked all the segments that it started with. */
   public boolean hasVerifiedFiles() {
     return copies.hasVerifiedFiles();
@@ -212,6 +247,11 @@ public final class SegmentStore {
   /** Returns how many copies this process has fetched to replace lost ones. */
   public long getRepairedCount() {
     return repair.getRepairedCount();
+  }
+
+  /** Returns how many segments a {@link SegmentCatchUp} may fetch at a time. */
+  private int getMaxFetchCount(boolean areCopiesMissing) {
+    return repair.isThrottled() ? 1 : areCopiesMissing ? MAX_CONCURRENCY : getConcurrencyLimit();
   }
 
   private void fetchFromNext(

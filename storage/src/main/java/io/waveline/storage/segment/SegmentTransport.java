@@ -39,6 +39,7 @@ final class SegmentTransport {
   private final Membership membership;
   private final Function<SegmentKind, SegmentLog> logs;
   private final BiConsumer<Integer, Long> onWorkBacklog;
+  private final CrossZoneDelay crossZoneDelay = new CrossZoneDelay();
   private long workBacklogMs;
 
   /**
@@ -67,6 +68,23 @@ final class SegmentTransport {
     workBacklogMs = backlogMs;
   }
 
+  /** Records the end of a write to another zone, of a segment that had no copy there. */
+  void recordCrossZoneCopy(long startMs, SegmentContent content, boolean isSynced) {
+    long nowMs = loop.getMonotonicMs();
+    crossZoneDelay.recordCopy(nowMs - startMs, content.getByteCount(), isSynced, nowMs);
+    messenger.setExtraTimeoutMs(Channel.SEGMENT, crossZoneDelay.getExtraTimeoutMs());
+  }
+
+  boolean areCrossZoneCopiesSlow() {
+    return crossZoneDelay.isSlow();
+  }
+
+  /** Returns the time that a copy may take beyond a holder's timeout. */
+  long estimateMaxTransferMs(SegmentKind kind, SegmentContent content) {
+    return content.estimateMaxTransferMs()
+        + (kind == SegmentKind.INDEX ? 0 : crossZoneDelay.getExtraTimeoutMs());
+  }
+
   /** Passes whether {@code holderId} has synced the segment to {@code onDone}. */
   void writeCopy(int holderId, SegmentId id, SegmentContent content, Consumer<Boolean> onDone) {
     if (holderId == messenger.getLocalId()) {
@@ -77,7 +95,7 @@ final class SegmentTransport {
     messenger.sendRequest(
         holderId,
         id.kind() == SegmentKind.INDEX ? Channel.INDEX : Channel.SEGMENT,
-        WRITE_TIMEOUT_MS + content.estimateMaxTransferMs(),
+        WRITE_TIMEOUT_MS + estimateMaxTransferMs(id.kind(), content),
         response -> {
           BinaryReader reader = response.createReader();
           boolean synced = reader.readBoolean();
@@ -134,7 +152,12 @@ final class SegmentTransport {
     Consumer<Runnable> sendDirectly =
         fallback ->
             messenger.sendRequest(
-                peerId, Channel.SEGMENT, READ_TIMEOUT_MS, onResponse, fallback, query);
+                peerId,
+                Channel.SEGMENT,
+                READ_TIMEOUT_MS + crossZoneDelay.getExtraTimeoutMs(),
+                onResponse,
+                fallback,
+                query);
     if (messenger.isSuspected(peerId)) {
       sendThroughLeader(peerId, onResponse, () -> sendDirectly.accept(onFailure), query);
     } else {

@@ -15,15 +15,20 @@ import io.waveline.storage.segment.SegmentId;
 import io.waveline.storage.segment.SegmentKind;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +41,9 @@ public final class CommitLookup {
 
   /** The identities of one part; or, without them, the outcome of the messages it may contain. */
   private record Index(LongSet messageIds, Outcome outcomeIfAbsent) {}
+
+  /** A counted batch that is answered with {@code outcomes} once it has its copies. */
+  private record UnstoredBatch(HeldBatch batch, byte[] outcomes) {}
 
   /** The waiting batches of one window, and what has been loaded for them. */
   private static final class WindowLookup {
@@ -50,6 +58,9 @@ public final class CommitLookup {
   private final PipelineCounters counters;
   private final long maxQueuedBytes;
   private final NavigableMap<Long, WindowLookup> lookups = new TreeMap<>();
+  private final Deque<UnstoredBatch> unstoredBatches = new ArrayDeque<>();
+  private final Set<HeldBatch> copyingBatches = new LinkedHashSet<>();
+  private Runnable onCopiesChanged = () -> {};
   private long queuedBytes;
   private int activeCount;
 
@@ -70,6 +81,40 @@ public final class CommitLookup {
     lookup.usedSinceTick = true;
     startLookups();
     return true;
+  }
+
+  /** Sets who calls {@link #startCopies} when a batch needs copies, or has got them. */
+  void setCopyListener(Runnable listener) {
+    onCopiesChanged = listener;
+  }
+
+  /** Starts storing up to {@code maxCount} more of the waiting batches. */
+  void startCopies(int maxCount) {
+    for (int count = 0; count < maxCount && !unstoredBatches.isEmpty(); count++) {
+      UnstoredBatch next = unstoredBatches.remove();
+      HeldBatch batch = next.batch();
+      copyingBatches.add(batch);
+      services
+          .segments()
+          .store(
+              SegmentKind.DATA,
+              batch.windowStartMs,
+              SegmentContent.of(List.of(batch.messages)),
+              _ -> {
+                copyingBatches.remove(batch);
+                answerBatch(batch, next.outcomes());
+                onCopiesChanged.run();
+              });
+    }
+  }
+
+  int getCopyingCount() {
+    return copyingBatches.size();
+  }
+
+  Stream<HeldBatch> listUnstoredBatches() {
+    return Stream.concat(
+        copyingBatches.stream(), unstoredBatches.stream().map(UnstoredBatch::batch));
   }
 
   /** Forgets the indexes of windows that are no longer asked for. */
@@ -146,13 +191,8 @@ public final class CommitLookup {
         answerBatch(batch, outcomes);
       } else {
         // The owner may have failed before its copies were complete.
-        services
-            .segments()
-            .store(
-                SegmentKind.DATA,
-                batch.windowStartMs,
-                SegmentContent.of(List.of(batch.messages)),
-                _ -> answerBatch(batch, outcomes));
+        unstoredBatches.add(new UnstoredBatch(batch, outcomes));
+        onCopiesChanged.run();
       }
     }
     lookup.indexes.values().removeIf(index -> index.outcomeIfAbsent() == Outcome.RETRY);

@@ -9,6 +9,7 @@ import io.waveline.common.Windows;
 import io.waveline.detector.step.RejectedMessages;
 import io.waveline.protocol.Frame;
 import io.waveline.runtime.Connection;
+import io.waveline.storage.segment.SegmentStore;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -47,7 +48,12 @@ public final class ShardOwner {
   private static final int FAR_WINDOW_COUNT = 32;
 
   private static final long MAX_FAR_BYTES = 64 << 20;
-  private static final int MAX_ACTIVE_SEGMENTS = 8;
+
+  /** Well below the 10 s after which a sender with a full buffer gives up its answers. */
+  private static final long PROGRESS_TIMEOUT_MS = 5_000;
+
+  /** Half of the time after which a sender repeats an unanswered batch of a committed window. */
+  private static final long RECEIPT_PERIOD_MS = 5_000;
 
   private final NodeServices services;
   private final ClusterState state;
@@ -70,6 +76,10 @@ public final class ShardOwner {
   /** Until this window is frozen or committed, senders resend nothing else. */
   private long urgentWindowMs = ClusterState.NO_WINDOW;
 
+  /** When the oldest window last got a batch, was frozen or was committed. */
+  private long lastProgressMs;
+
+  private long lastReceiptsMs;
   private long lastShedWindowMs = ClusterState.NO_WINDOW;
 
   public ShardOwner(
@@ -79,6 +89,8 @@ public final class ShardOwner {
     this.lookup = lookup;
     this.counters = counters;
     this.maxBytes = maxBytes;
+    lastReceiptsMs = services.loop().getMonotonicMs();
+    lookup.setCopyListener(this::startSegments);
   }
 
   public long getHeapBytes() {
@@ -92,9 +104,7 @@ public final class ShardOwner {
   /** Returns whether more windows await their commit than live traffic explains. */
   public boolean hasBacklog() {
     return windows.size() + committedWindows.size() > MAX_LIVE_WINDOW_COUNT
-        || (hasLargeWindows()
-            && getOldestWindowMs() + MAX_LIVE_WINDOW_COUNT * Windows.LENGTH_MS
-                < state.getRoutingWatermarkMs())
+        || (hasLargeWindows() && isBehindRoutes())
         || heapBytes >= maxBytes / 2;
   }
 
@@ -148,6 +158,22 @@ public final class ShardOwner {
     onCapacityAvailable.run();
   }
 
+  /** Resumes deferred copies, and tells senders that they need not repeat the waiting batches. */
+  public void onTick() {
+    long nowMs = services.loop().getMonotonicMs();
+    startSegments();
+    if (services.segments().areCrossZoneCopiesSlow() && !committedWindows.isEmpty()) {
+      services.segments().recordBusyPeriod();
+    }
+    if (nowMs - lastReceiptsMs >= RECEIPT_PERIOD_MS) {
+      lastReceiptsMs = nowMs;
+      committedWindows
+          .values()
+          .forEach(window -> window.getBatches().forEach(HeldBatch::sendReceipt));
+      lookup.listUnstoredBatches().forEach(HeldBatch::sendReceipt);
+    }
+  }
+
   /** Returns whether the batch is held already. Its answer then goes to {@code connection} too. */
   boolean acceptRepeat(Connection connection, Frame.Batch frame) {
     OpenWindow window =
@@ -196,9 +222,16 @@ public final class ShardOwner {
       return;
     }
     holdBatch(batch);
+    recordProgress(startMs);
     counters.receivedBytes += frame.messages().length;
     batch.sendReceipt();
     startSegments();
+  }
+
+  private void recordProgress(long windowStartMs) {
+    if (windowStartMs <= getOldestWindowMs()) {
+      lastProgressMs = services.loop().getMonotonicMs();
+    }
   }
 
   /** Includes a margin for the batch with which a window reaches the limit. */
@@ -245,6 +278,7 @@ public final class ShardOwner {
       }
     }
     window.freeze(attempt, onDurable);
+    recordProgress(startMs);
     urgentWindowMs = ClusterState.NO_WINDOW;
     onCapacityAvailable.run();
     startSegments();
@@ -282,6 +316,7 @@ public final class ShardOwner {
         }
       }
       committedWindows.put(startMs, window);
+      recordProgress(startMs);
       loadRejectedMessages(window, commit);
       advanceCopies();
     }
@@ -366,11 +401,31 @@ public final class ShardOwner {
     return new HeldBatch(connection, frame, new byte[0], messageCount);
   }
 
+  /** Returns whether overdue windows are advancing over slow links, which copies would share. */
+  private boolean shouldDeferCopies() {
+    return services.segments().areCrossZoneCopiesSlow()
+        && isBehindRoutes()
+        && services.loop().getMonotonicMs() - lastProgressMs < PROGRESS_TIMEOUT_MS
+        && !windows.isEmpty()
+        && mayDeferCopies(windows.lastKey());
+  }
+
+  private boolean isBehindRoutes() {
+    return getOldestWindowMs() + MAX_LIVE_WINDOW_COUNT * Windows.LENGTH_MS
+        < state.getRoutingWatermarkMs();
+  }
+
   private void startSegments() {
-    int availableCount = MAX_ACTIVE_SEGMENTS;
+    if (shouldDeferCopies()) {
+      return;
+    }
+    int limit = services.segments().getConcurrencyLimit();
+    boolean isLimited = limit < SegmentStore.MAX_CONCURRENCY;
+    int availableCount = isLimited ? limit - lookup.getCopyingCount() : limit;
     for (OpenWindow window : listAllWindows()) {
       availableCount -= window.startSegments(availableCount, this::advanceCopies);
     }
+    lookup.startCopies(isLimited ? availableCount : Integer.MAX_VALUE);
   }
 
   private long getOldestWindowMs() {
