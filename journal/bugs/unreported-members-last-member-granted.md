@@ -14,7 +14,13 @@ The new test then showed the same mistake in the bundles that take the traffic: 
 
 **Cost.** The members of a host's bundle need records that name them, or port counters. On 25 healthy fabrics (seeds 1000 to 1024), 3 of 217 safe requests are refused for an unreported sibling, under either kind of sampling. In all, 5 and 4 of the 217 are refused.
 
-**What remains.** Two or more dead members of another unreported bundle, or a dead member further along the way, still count as capacity. The records are equal with and without them. Assuming that every such bundle has a single member would refuse any drain near a bundle of eight that is over an eighth full. `noGrantFillsADistantBundleWithUnreportedDeadMembers` is expected to fail.
+## Several dead members, and distant bundles
+
+Two or more dead members of another unreported bundle, or one further along the way, still counted as capacity. A bundle's load proves how many of its members work, though, because the flows of members that are over 95% full for minutes are slow. `UnreportedBundles` counts only those, in every check that a link does not fill.
+
+`noGrantFillsADistantBundleWithUnreportedDeadMembers` and each seed of `noGrantFillsAWideBundleWithSeveralUnreportedDeadMembers` failed before this fix. On 20 healthy fabrics, with records that name the members of the racks' bundles only, 2 of 185 safe requests were refused under either kind of sampling.
+
+A large fabric without port counters or reported members will nearly always have some bundle whose load is just below that of a whole number of members. Most of its requests are then refused, with that bundle's name. This was not measured.
 
 ## Two earlier reproductions expected such a grant
 

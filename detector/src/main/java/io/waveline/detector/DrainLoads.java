@@ -27,6 +27,9 @@ final class DrainLoads {
   /** A burst that hides much of a host's load exceeds this utilization in its window. */
   private static final double MIN_BURST_UTILIZATION = 0.5;
 
+  /** A host's outside traffic is remembered above this utilization, half of a drain's headroom. */
+  private static final double MIN_OUTSIDE_UTILIZATION = 0.1;
+
   /** Two means of one load differ by chance, and pathless load counts fully on every tier. */
   private static final double MEAN_TOLERANCE = 1.1;
 
@@ -46,6 +49,7 @@ final class DrainLoads {
   private final BitSet unknownLoadSwitches;
 
   private final boolean isFabricExported;
+  private final BitSet outsideHosts;
 
   /** Adds the window to {@code recentLoads}. */
   DrainLoads(
@@ -60,13 +64,15 @@ final class DrainLoads {
     routing = observation.context().routing();
     topology = routing.getTopology();
     unknownLoadSwitches = observation.capacities().copyUnknownLoadSwitches();
+    outsideHosts = observation.outsideFlows().findHosts();
     int unseenHostCount = 0;
     boolean mayBeUnseen =
         !unknownLoadSwitches.isEmpty() || !observation.context().getMaintainedLinks().isEmpty();
     for (int host = topology.getSwitchCount();
         mayBeUnseen && host < topology.getDeviceCount();
         host++) {
-      unseenHostCount += isUnseen(topology.getAttachedSwitch(host)) ? 1 : 0;
+      unseenHostCount +=
+          Arrays.stream(topology.listAttachedSwitches(host)).anyMatch(this::isUnseen) ? 1 : 0;
     }
     isFabricExported = unseenHostCount <= MAX_UNSEEN_HOST_SHARE * topology.getHostCount();
     FabricLayout.of(topology).listSwitchesByTier().forEachOrdered(this::propagateUpward);
@@ -100,7 +106,7 @@ final class DrainLoads {
                     - MEAN_TOLERANCE * bytes.usual);
       }
     }
-    addHostBursts();
+    addBusyHosts();
     latestPathlessLoad = new PathlessLoad(routing, latestBytes[0], latestBytes[1]);
     usualPathlessLoad = new PathlessLoad(routing, usualBytes[0], usualBytes[1]);
   }
@@ -132,22 +138,38 @@ final class DrainLoads {
     return new SwitchBytes(traced, withdrawn, usual);
   }
 
-  private void addHostBursts() {
+  /** Remembers the traffic of the multihomed hosts whose links' means lack much of it. */
+  private void addBusyHosts() {
     for (int link = 0;
         topology.hasMultihomedHosts() && link < 2 * topology.getHostLinkCount();
         link++) {
-      if (getTracedBytes(link) > MIN_BURST_UTILIZATION * getCapacityBytes(link)
-          && topology.isMultihomedLink(link >> 1)) {
+      if (topology.isMultihomedLink(link >> 1)
+          && (getTracedBytes(link) > MIN_BURST_UTILIZATION * getCapacityBytes(link)
+              || getOutsideBytes(link) > MIN_OUTSIDE_UTILIZATION * getCapacityBytes(link))) {
         recentLoads.raiseLatestGbps(
             topology.getSourceDevice(link & ~1),
             link & 1,
-            sumHostBytes(link, this::getTracedBytes) / BYTES_PER_GBPS);
+            (sumHostBytes(link, this::getTracedBytes) + getOutsideBytes(link)) / BYTES_PER_GBPS);
       }
     }
   }
 
+  /**
+   * Returns the outside traffic on all links of the host, if it has {@code directedLink} and more.
+   */
+  private double getOutsideBytes(int directedLink) {
+    int host = topology.getSourceDevice(directedLink & ~1);
+    return outsideHosts.get(host) && topology.isMultihomedLink(directedLink >> 1)
+        ? observation.outsideFlows().getHostBytes(host, directedLink & 1)
+        : 0;
+  }
+
   double getLatestUtilization(int directedLink) {
-    return computeUtilization(directedLink, getTracedBytes(directedLink), latestPathlessLoad);
+    double outsideBytes =
+        getOutsideBytes(directedLink)
+            / topology.getPortCount(topology.getSourceDevice(directedLink & ~1));
+    return computeUtilization(
+        directedLink, getTracedBytes(directedLink) + outsideBytes, latestPathlessLoad);
   }
 
   double getUsualUtilization(int directedLink) {

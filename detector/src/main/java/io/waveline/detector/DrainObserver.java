@@ -251,6 +251,12 @@ final class DrainObserver {
     if (!topology.isRedundantLink(link)) {
       return Service.IN_SERVICE;
     }
-    return lifecycle.isOutOfService(link) ? Service.OUT_OF_SERVICE : cables.observeService(link);
+    if (lifecycle.isOutOfService(link)) {
+      return Service.OUT_OF_SERVICE;
+    }
+    // A blackhole can leave a direction without records, but a drained cable harms no flows.
+    return isFaultConfirmed(topology.getLinkId(link))
+        ? Service.IN_SERVICE
+        : cables.observeService(link);
   }
 }

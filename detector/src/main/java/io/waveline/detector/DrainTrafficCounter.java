@@ -44,7 +44,7 @@ final class DrainTrafficCounter {
   private final Observation observation;
   private final Topology topology;
   private final IntPredicate isNamed;
-  private final boolean isPacketSampled;
+  private final boolean isFabricPacketSampled;
   private final Map<Integer, List<ForeignOutlier>> foreignOutliersByLink = new HashMap<>();
 
   /** {@code links} are those that will be counted, or {@link Topology#NONE}. */
@@ -56,10 +56,7 @@ final class DrainTrafficCounter {
     this.isNamed = isNamed;
     this.observation = observation;
     topology = observation.getTopology();
-    FabricLayout layout = FabricLayout.of(topology);
-    isPacketSampled =
-        IntStream.range(0, topology.getSwitchCount())
-            .anyMatch(device -> layout.testPacketSampling(device) == 1);
+    isFabricPacketSampled = isPacketSampled(IntStream.range(0, topology.getSwitchCount()));
     BitSet countedLinks = new BitSet();
     Arrays.stream(links)
         .filter(link -> link != Topology.NONE)
@@ -170,7 +167,28 @@ final class DrainTrafficCounter {
             countFlows(link, isCounted),
             replacementCounts,
             1,
-            new DrainTraffic.Validity(0, isPacketSampled, topology.isHostLink(link)));
+            new DrainTraffic.Validity(0, isPacketSampled(link), topology.isHostLink(link)));
+  }
+
+  /** One direction's flows come from the switches below the link, and the other's from all. */
+  private boolean isPacketSampled(int link) {
+    int device = topology.getSourceDevice(2 * link + (topology.isHostLink(link) ? 1 : 0));
+    return isFabricPacketSampled
+        || isPacketSampled(UpDownPaths.findReachable(topology, device, _ -> false, -1).stream());
+  }
+
+  /**
+   * Returns whether half of the lowest exporters among {@code switches}, or more, sample packets.
+   */
+  private boolean isPacketSampled(IntStream switches) {
+    int[] exporters = switches.filter(observation.coverage()::hasRecords).toArray();
+    int minTier = Arrays.stream(exporters).map(topology::getTier).min().orElse(0);
+    return Arrays.stream(exporters)
+            .filter(device -> topology.getTier(device) == minTier)
+            .map(FabricLayout.of(topology)::testPacketSampling)
+            .average()
+            .orElse(0)
+        >= 0.5;
   }
 
   private void addForeignOutlier(

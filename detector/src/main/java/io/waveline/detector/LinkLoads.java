@@ -33,8 +33,11 @@ final class LinkLoads {
   private final Topology topology;
   private final Int2DoubleMap gbpsByLink = new Int2DoubleOpenHashMap();
 
-  /** By directed link between switches; empty until it is needed. */
-  private double[] usualUtilizations = {};
+  /**
+   * By directed link between switches: its usual utilization if it were alone in its bundle. Empty
+   * until it is needed.
+   */
+  private double[] soleUtilizations = {};
 
   LinkLoads(RoutingView routing, Measurements measurements) {
     this.routing = routing;
@@ -60,17 +63,25 @@ final class LinkLoads {
         .reduce(0, Double::sum);
   }
 
-  /** Returns the directed links between switches whose usual utilization exceeds {@code limit}. */
+  /**
+   * Returns the directed links between switches whose usual utilization exceeds {@code limit}, or
+   * would if the rest of their bundle were down.
+   */
   IntStream listBusyLinks(double limit) {
     int firstLink = 2 * topology.getHostLinkCount();
-    if (usualUtilizations.length == 0) {
-      usualUtilizations =
+    if (soleUtilizations.length == 0) {
+      soleUtilizations =
           IntStream.range(firstLink, topology.getDirectedLinkCount())
-              .mapToDouble(link -> routing.isRouted(link) ? getUsualUtilization(link) : 0)
+              .mapToDouble(
+                  link ->
+                      routing.isRouted(link)
+                          ? getUsualUtilization(link)
+                              * topology.getBundles().expandLink(link).length
+                          : 0)
               .toArray();
     }
     return IntStream.range(firstLink, topology.getDirectedLinkCount())
-        .filter(link -> usualUtilizations[link - firstLink] > limit);
+        .filter(link -> soleUtilizations[link - firstLink] > limit);
   }
 
   double getUsualUtilization(int directedLink) {

@@ -28,6 +28,8 @@ final class LoadProjection {
   /** Exceeds the rounding error at a switch that gains as much traffic as it loses. */
   private static final double MIN_GAIN_GBPS = 1e-6;
 
+  private static final String UNREPORTED_POSITION = "in a bundle whose members are not reported";
+
   private final RoutingView routing;
   private final Topology topology;
   private final LinkLoads loads;
@@ -43,7 +45,7 @@ final class LoadProjection {
   private final BitSet reservedLinks;
   private final SharedUplinks sharedUplinks;
 
-  /** {@code unavailableLinks} includes {@code reservedLinks}. */
+  /** Those {@code reservedLinks} count that are among {@code unavailableLinks}. */
   LoadProjection(
       RoutingView routing, LinkLoads loads, BitSet unavailableLinks, BitSet reservedLinks) {
     this.routing = routing;
@@ -63,10 +65,6 @@ final class LoadProjection {
       sumAllGains(shifts).forEach(gains::addTo);
       shiftsByLink.put(link, shifts);
     }
-  }
-
-  boolean hasUnavailableLinks(BitSet links) {
-    return unavailableLinks.equals(links);
   }
 
   /** A switch in maintenance or with unknown routes may well keep its traffic. */
@@ -140,35 +138,24 @@ final class LoadProjection {
             projected <= MAX_UTILIZATION,
             "%s, at about %s load (limit %s)."
                 .formatted(remainder, formatPercent(projected), formatPercent(MAX_UTILIZATION)));
+    UnreportedBundles bundles =
+        new UnreportedBundles(topology, loads, fabric.isAvailable(), isUnreported);
     return !advice.isSafe()
         ? advice
         : findOverload(upperGains, utilizations, MAX_UTILIZATION, "further along its way")
             .or(() -> findOverload(farGains, utilizations, MAX_UTILIZATION, "at the far end"))
-            .or(() -> assessWorstCase(link))
+            .or(() -> assessWorstCase(link, bundles))
             .or(() -> unknownLoad)
             .or(
                 () ->
                     findOverload(
-                        replacementGains,
+                        sumAllGains(shifts),
                         other ->
                             utilizations.applyAsDouble(other)
-                                * computeOutageFactor(other >> 1, link, isUnreported),
+                                * bundles.computeOutageFactor(other >> 1, /* minDownCount= */ 1),
                         1,
-                        "in a bundle whose members are not reported"))
+                        UNREPORTED_POSITION))
             .orElse(advice);
-  }
-
-  /**
-   * Returns the factor by which the load of {@code cable} grows if one unreported sibling is down.
-   */
-  private double computeOutageFactor(int cable, int removedLink, IntPredicate isUnreported) {
-    int[] members =
-        Arrays.stream(topology.listRedundantLinks(cable))
-            .filter(member -> member != removedLink && !unavailableLinks.get(member))
-            .toArray();
-    return Arrays.stream(members).anyMatch(member -> member != cable && isUnreported.test(member))
-        ? members.length / (members.length - 1.0)
-        : 1;
   }
 
   private static Advice describeUnknownLoad(String subject) {
@@ -201,11 +188,11 @@ final class LoadProjection {
         .findFirst();
   }
 
-  private Optional<Advice> assessWorstCase(int link) {
+  private Optional<Advice> assessWorstCase(int link, UnreportedBundles bundles) {
     TrafficShift.Fabric fabric = createFabric(link, /* isWorstCase= */ true);
     List<TrafficShift> shifts = TrafficShift.listShifts(fabric, link);
     return findOverload(sumAllGains(shifts), projectUtilizations(fabric, shifts), 1, "on its way")
-        .or(() -> findConcentration(link, shifts))
+        .or(() -> findConcentration(link, shifts, bundles))
         .or(() -> sharedUplinks.describeOverload(link).map(reason -> new Advice(false, reason)));
   }
 
@@ -213,7 +200,8 @@ final class LoadProjection {
    * Finds a link that the flows of {@code shifts} and of the granted drains can fill. A large
    * fabric always has some link with a high sample, so only the usual loads count.
    */
-  private Optional<Advice> findConcentration(int removedLink, List<TrafficShift> shifts) {
+  private Optional<Advice> findConcentration(
+      int removedLink, List<TrafficShift> shifts, UnreportedBundles bundles) {
     List<TrafficShift> reservedShifts =
         reservedLinks.stream()
             .filter(link -> link != removedLink)
@@ -223,26 +211,28 @@ final class LoadProjection {
     double factor = (1 + findMaxGrowth(shifts)) * (1 + findMaxGrowth(reservedShifts));
     return loads
         .listBusyLinks(1 / factor)
-        .filter(
-            link ->
-                link >> 1 != removedLink
-                    && !unavailableLinks.get(link >> 1)
-                    && loads.getUsualUtilization(link) <= 1)
+        .filter(link -> link >> 1 != removedLink && !unavailableLinks.get(link >> 1))
         .filter(
             link -> {
-              double gainGbps = boundGainGbps(shifts, link);
+              double usual = loads.getUsualUtilization(link);
+              double limit = 1 / bundles.computeOutageFactor(link >> 1, /* minDownCount= */ 0);
+              double gainGbps =
+                  usual <= limit && usual * factor > limit ? boundGainGbps(shifts, link) : 0;
               return gainGbps > MIN_GAIN_GBPS
                   && gainGbps + boundGainGbps(reservedShifts, link)
-                      > (1 - loads.getUsualUtilization(link)) * loads.getSpeedGbps(link);
+                      > (limit - usual) * loads.getSpeedGbps(link);
             })
         .mapToObj(
             link ->
                 new Advice(
                     false,
-                    "Its traffic could fill %s, which is at %s load, if enough of it goes that way."
+                    "Its traffic could fill %s, which is at %s load%s, if enough of it goes that way."
                         .formatted(
                             topology.getLinkId(link >> 1),
-                            formatPercent(loads.getUsualUtilization(link)))))
+                            formatPercent(loads.getUsualUtilization(link)),
+                            bundles.computeOutageFactor(link >> 1, /* minDownCount= */ 0) > 1
+                                ? " " + UNREPORTED_POSITION
+                                : "")))
         .findFirst();
   }
 

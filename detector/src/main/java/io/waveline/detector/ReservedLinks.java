@@ -7,12 +7,13 @@ import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Assesses a drain, for advice and for grants alike, together with those that are granted. The
@@ -30,6 +31,9 @@ final class ReservedLinks {
    */
   record LinkStates(IntPredicate isDown, IntPredicate isDoubted, IntFunction<Proof> findProof) {}
 
+  /** Bounds the memory of the cached projections. */
+  private static final int MAX_PROJECTION_COUNT = 16;
+
   private final RoutingView routing;
   private final Topology topology;
   private final LinkLoads loads;
@@ -41,8 +45,8 @@ final class ReservedLinks {
   /** The links whose maintenance begins while a new grant is valid. */
   private final BitSet scheduledLinks = new BitSet();
 
-  /** The latest projection, which most assessments share. */
-  private @Nullable LoadProjection projection;
+  /** By the unavailable links, which most assessments share. */
+  private final Map<BitSet, LoadProjection> projections = new HashMap<>();
 
   ReservedLinks(RoutingView routing, LinkLoads.Measurements measurements, LinkStates states) {
     this.routing = routing;
@@ -75,7 +79,7 @@ final class ReservedLinks {
     addDownSiblings(link);
     links.set(link);
     listUnreportedSiblings(link).forEach(links::set);
-    projection = null;
+    projections.clear();
   }
 
   /** Replaces the reservations with the links of a maintenance that has not begun. */
@@ -84,7 +88,7 @@ final class ReservedLinks {
     scheduledLinks.clear();
     newScheduledLinks.forEach(scheduledLinks::set);
     scheduledLinks.stream().filter(topology::isHostLink).forEach(this::addDownSiblings);
-    projection = null;
+    projections.clear();
   }
 
   /** Ignores a reservation of {@code link} itself. */
@@ -131,9 +135,10 @@ final class ReservedLinks {
   }
 
   private Advice assessWithout(int link, IntStream assumedDownLinks) {
-    BitSet lostLinks = (BitSet) downLinks.clone();
+    BitSet absentLinks = (BitSet) downLinks.clone();
+    assumedDownLinks.forEach(absentLinks::set);
+    BitSet lostLinks = (BitSet) absentLinks.clone();
     lostLinks.or(links);
-    assumedDownLinks.forEach(lostLinks::set);
     BitSet unavailableLinks = (BitSet) lostLinks.clone();
     unavailableLinks.or(doubtedLinks);
     unavailableLinks.or(scheduledLinks);
@@ -148,15 +153,55 @@ final class ReservedLinks {
     return !advice.isSafe()
         ? advice
         : findLostPath(link, lostLinks, unavailableLinks)
+            .or(() -> findRemainingOverload(link, absentLinks, unavailableLinks))
             .or(() -> findUnseenSibling(link, unavailableLinks))
             .orElse(advice);
   }
 
-  private LoadProjection getProjection(BitSet unavailableLinks) {
-    if (projection == null || !projection.hasUnavailableLinks(unavailableLinks)) {
-      projection = new LoadProjection(routing, loads, unavailableLinks, links);
+  /**
+   * A link that is no spare capacity may still stay in service, and a hash then gives it its share
+   * whatever its speed. A bundle even keeps its whole traffic while one member works. The drain
+   * must therefore also be safe if any one parallel link stays, and if all such links do.
+   */
+  private Optional<Advice> findRemainingOverload(
+      int link, BitSet absentLinks, BitSet unavailableLinks) {
+    BitSet uncertainLinks = (BitSet) unavailableLinks.clone();
+    uncertainLinks.andNot(absentLinks);
+    uncertainLinks.clear(link);
+    if (uncertainLinks.isEmpty()) {
+      return Optional.empty();
     }
-    return projection;
+    int device = topology.getSourceDevice(2 * link);
+    int tierStep = topology.getTier(topology.getTargetDevice(2 * link)) - topology.getTier(device);
+    return Arrays.stream(loads.listLinks(device, tierStep))
+        .map(other -> other >> 1)
+        .filter(uncertainLinks::get)
+        .mapToObj(
+            other -> {
+              BitSet otherLinks = (BitSet) unavailableLinks.clone();
+              otherLinks.clear(other);
+              return findOverload(link, otherLinks, topology.getLinkId(other));
+            })
+        .flatMap(Optional::stream)
+        .findFirst()
+        .or(() -> findOverload(link, absentLinks, "The links that are no spare capacity"));
+  }
+
+  /** {@code subject} names the links that stay in service. */
+  private Optional<Advice> findOverload(int link, BitSet unavailableLinks, String subject) {
+    String remainder = new DrainSafety(routing, link, unavailableLinks::get).describeRemainder();
+    return Optional.of(
+            getProjection(unavailableLinks).assessRemoval(link, remainder, this::isUnreported))
+        .filter(advice -> !advice.isSafe() && advice.isConclusive())
+        .map(advice -> new Advice(false, subject + " may stay in service. " + advice.reason()));
+  }
+
+  private LoadProjection getProjection(BitSet unavailableLinks) {
+    if (projections.size() >= MAX_PROJECTION_COUNT) {
+      projections.clear();
+    }
+    return projections.computeIfAbsent(
+        unavailableLinks, _ -> new LoadProjection(routing, loads, unavailableLinks, links));
   }
 
   /** A rack that only doubted links reach may still have traffic, so it must keep them. */

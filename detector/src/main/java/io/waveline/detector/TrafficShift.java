@@ -92,15 +92,23 @@ final class TrafficShift {
   /** Returns the shifts that the removal of {@code link} causes: none if nothing replaces it. */
   static List<TrafficShift> listShifts(Fabric fabric, int link) {
     List<TrafficShift> shifts = new ArrayList<>();
+    Topology topology = fabric.routing.getTopology();
     int[] siblings =
-        Arrays.stream(fabric.routing.getTopology().listRedundantLinks(link))
+        Arrays.stream(topology.listRedundantLinks(link))
             .filter(fabric.isAvailable)
             .map(cable -> 2 * cable)
             .toArray();
+    // A switch keeps its share of a host's traffic while it has another cable to that host.
+    int[] siblingsOfSwitch =
+        Arrays.stream(siblings)
+            .filter(cable -> topology.getTargetDevice(cable) == topology.getTargetDevice(2 * link))
+            .toArray();
+    List<int[]> siblingGroups =
+        siblingsOfSwitch.length == 0 ? List.of(siblings) : List.of(siblings, siblingsOfSwitch);
     for (int direction = 0; direction < 2; direction++) {
       int directedLink = 2 * link + direction;
       if (siblings.length > 0) {
-        shifts.add(new TrafficShift(fabric, 2 * link, direction, List.of(siblings)));
+        shifts.add(new TrafficShift(fabric, 2 * link, direction, siblingGroups));
       } else if (fabric.routing.isRouted(directedLink)) {
         List<int[]> groups = listReplaceableGroups(fabric, directedLink);
         if (!groups.isEmpty()) {

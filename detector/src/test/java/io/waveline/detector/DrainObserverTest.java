@@ -3,6 +3,7 @@ package io.waveline.detector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.detector.step.Localizer;
+import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.window.Maintenance;
 import io.waveline.window.WindowMaintenance;
@@ -53,6 +54,20 @@ final class DrainObserverTest {
     fabric.avoidSpine(-1);
     fabric.runWindows(24, isRepaired ? TestFabric.HEALTHY : fault);
     assertThat(drain.getState()).as(drain.toDrain().detail()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void judgesByFlowRecordsAlthoughSwitchesWithoutRecordsSamplePackets() {
+    TestFabric fabric = new TestFabric();
+    fabric.silentSpineMode = SamplingMode.PACKET;
+    startFabric(fabric, TestFabric.HEALTHY);
+    DrainProgress drain = requestDrain(fabric.createTopology(), LINK);
+    fabric.runWindows(4, TestFabric.HEALTHY);
+
+    drainLink(fabric);
+    fabric.runWindows(20, TestFabric.HEALTHY);
+
+    assertThat(drain.toDrain().outcome().result()).isEqualTo(Result.NOT_HELPED);
   }
 
   /** Host 7 is in the link's rack, and the other fault is on paths that the link shares. */
@@ -244,6 +259,22 @@ final class DrainObserverTest {
     }
   }
 
+  /** Leaves 2 and 3 are the switches of hosts 6 to 11. */
+  @ParameterizedTest
+  @CsvSource({"2", "3"})
+  void refusesIfEitherSwitchOfAnotherRackDoesNotExport(int leaf) {
+    RedundantFabric fabric = new RedundantFabric(2);
+    fabric.unexportedLeaf = leaf;
+    fabric.workerCount = 2;
+    fabric.streamedWindows.stepListener = this::advanceDrains;
+    fabric.runWindows(HEALTHY_WINDOW_COUNT, RedundantFabric.HEALTHY);
+
+    DrainProgress drain = requestDrain(fabric.createTopology(), "t0-s0-0");
+    fabric.runWindows(6, RedundantFabric.HEALTHY);
+
+    assertThat(drain.toDrain().detail()).startsWith("Its load is not known");
+  }
+
   @Test
   void keepsACableDrainedWhileItsHostOnlyReceives() {
     RedundantFabric fabric = new RedundantFabric(2);
@@ -262,6 +293,27 @@ final class DrainObserverTest {
             flow.isExported = flow.source != 7 && (flow.destination != 7 || flow.source / 6 != 1));
 
     assertThat(drain.getState()).isEqualTo(State.DRAINED);
+  }
+
+  @Test
+  void takesNoBlackholeTowardTheSwitchForADrain() {
+    RedundantFabric fabric = new RedundantFabric(1);
+    fabric.workerCount = 2;
+    fabric.streamedWindows.stepListener = this::advanceDrains;
+    Consumer<RedundantFabric.Flow> fault = RedundantFabric.blockLink("h7-1 up");
+    fabric.runWindows(HEALTHY_WINDOW_COUNT, RedundantFabric.HEALTHY).runUntilAlarmChange(fault);
+    assertThat(fabric.listAlarmChanges()).containsExactly("h7-1 raised");
+    DrainProgress drain = requestDrain(fabric.createTopology(), "h7-1");
+    fabric.runWindows(16, fault);
+    assertThat(drain.getState()).as(drain.toDrain().detail()).isEqualTo(State.GRANTED);
+
+    fabric.downLinks.add("h7-1");
+    fabric.runWindows(16, RedundantFabric.HEALTHY);
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+
+    fabric.downLinks.clear();
+    fabric.runWindows(20, fault);
+    assertThat(drain.getState()).isEqualTo(State.STILL_FAULTY);
   }
 
   @Test

@@ -66,6 +66,9 @@ final class RedundantFabric {
   /** The cable on which all hosts send, or -1 for both. */
   int activeCable = -1;
 
+  /** A leaf that exports nothing, as the inventory states, or -1. */
+  int unexportedLeaf = -1;
+
   int workerCount = 1;
   int flowsPerWindow = 700;
 
@@ -203,7 +206,7 @@ final class RedundantFabric {
     List<List<byte[]>> batches =
         IntStream.range(0, workerCount).<List<byte[]>>mapToObj(_ -> new ArrayList<>()).toList();
     for (int leaf = 0; leaf < leavesPerRack * RACK_COUNT; leaf++) {
-      for (int second = 0; second < 5; second++) {
+      for (int second = 0; leaf != unexportedLeaf && second < 5; second++) {
         exportSecond(
             leaf, getWindowStartMs() + 1000L * second, flows, batches.get(leaf % workerCount));
       }
@@ -358,6 +361,8 @@ final class RedundantFabric {
           new Device(
               "s" + spine, "spine", "", null, EcmpHash.MURMUR3, ~spine, SamplingMode.NONE, 0));
     }
+    SamplingMode mode = isPacketSampled ? SamplingMode.PACKET : SamplingMode.FLOW;
+    int samplingInterval = isPacketSampled ? 1024 : 1;
     for (int leaf = 0; leaf < leavesPerRack * RACK_COUNT; leaf++) {
       builder.addDevice(
           new Device(
@@ -367,8 +372,8 @@ final class RedundantFabric {
               TestFabric.getExporterAddress(leaf),
               statedHash,
               leaf,
-              isPacketSampled ? SamplingMode.PACKET : SamplingMode.FLOW,
-              isPacketSampled ? 1024 : 1,
+              leaf == unexportedLeaf ? SamplingMode.NONE : mode,
+              leaf == unexportedLeaf ? 0 : samplingInterval,
               false,
               isPacketSampled,
               isPacketSampled));

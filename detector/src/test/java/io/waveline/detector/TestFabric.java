@@ -77,6 +77,9 @@ final class TestFabric {
   SamplingMode samplingMode = SamplingMode.FLOW;
   int samplingInterval = 1;
 
+  /** What the inventory states of spines that do not export. */
+  SamplingMode silentSpineMode = SamplingMode.NONE;
+
   /** Whether the inventory marks the racks' intervals and the uplinks' speeds as verified. */
   boolean isVerified;
 
@@ -497,8 +500,8 @@ final class TestFabric {
               getExporterAddress(RACK_COUNT + spine),
               EcmpHash.MURMUR3,
               0,
-              spinesExport ? SamplingMode.FLOW : SamplingMode.NONE,
-              spinesExport ? 1 : 0));
+              spinesExport ? SamplingMode.FLOW : silentSpineMode,
+              spinesExport || silentSpineMode != SamplingMode.NONE ? 1 : 0));
     }
     for (int rack = 0; rack < RACK_COUNT; rack++) {
       builder.addDevice(

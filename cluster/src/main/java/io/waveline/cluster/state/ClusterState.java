@@ -647,7 +647,12 @@ public final class ClusterState {
 
   private void applyRenames() {
     long startMs = getNextWindowStartMs();
-    maintenance.applyRenames(startMs, renames -> alarms.renameMutes(renames, startMs));
+    maintenance.applyRenames(
+        startMs,
+        renames -> {
+          alarms.renameMutes(renames, startMs);
+          drains.applyRenames(renames);
+        });
   }
 
   private boolean setTopology(Command.SetTopology change, Renames renames) {

@@ -1,6 +1,7 @@
 package io.waveline.cluster.state;
 
 import io.waveline.common.InvalidInputException;
+import io.waveline.window.MaintenanceTarget.Scope;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -22,6 +23,14 @@ public record DrainBudget(int grantsPerHour, Map<String, Integer> regions) {
 
   public int getLimit(String region) {
     return regions.getOrDefault(region, grantsPerHour);
+  }
+
+  /** A limit that was set for a region's new name in advance applies if it is the lower one. */
+  DrainBudget applyRenames(Renames renames) {
+    Map<String, Integer> limits = new TreeMap<>();
+    regions.forEach(
+        (region, limit) -> limits.merge(renames.mapName(Scope.REGION, region), limit, Math::min));
+    return new DrainBudget(grantsPerHour, limits);
   }
 
   private static void requireValidLimit(String name, Integer limit) {

@@ -2,6 +2,7 @@ package io.waveline.cluster.state;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.window.MaintenanceTarget.Scope;
 import io.waveline.window.WindowMaintenance;
 import io.waveline.window.drain.Drain;
 import io.waveline.window.drain.Drain.State;
@@ -9,6 +10,7 @@ import io.waveline.window.drain.DrainObservation;
 import io.waveline.window.drain.DrainProgress;
 import io.waveline.window.drain.DrainQuery;
 import io.waveline.window.drain.DrainRequest;
+import io.waveline.window.drain.DrainTarget;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -44,6 +46,9 @@ public final class DrainLog implements SnapshotPart {
 
   /** The log version that added located faults, and the expiry of grants in a replay. */
   private static final int MIN_VERSION_WITH_LOCATIONS = 13;
+
+  /** The log version from which drains follow renames, and no grant precedes its window. */
+  private static final int MIN_VERSION_WITH_RENAMES = 14;
 
   /** In the order of their requests. */
   private final Map<String, DrainProgress> drainById = new LinkedHashMap<>();
@@ -125,7 +130,7 @@ public final class DrainLog implements SnapshotPart {
    */
   public WindowMaintenance selectScheduledMaintenance(long endMs) {
     return WindowMaintenance.selectScheduledPeriods(
-        maintenance.listPeriods(),
+        maintenance.listPeriodsWithPresentNames(),
         endMs,
         endMs + DECISION_TIMEOUT_MS + DrainProgress.RESERVATION_MS);
   }
@@ -196,6 +201,27 @@ public final class DrainLog implements SnapshotPart {
     budgetRevision++;
     suspendedUntilMs = 0;
     return true;
+  }
+
+  /** A client acts on a drain's link id, so that must name the same cable in the new topology. */
+  void applyRenames(Renames renames) {
+    if (!hasLogVersion(MIN_VERSION_WITH_RENAMES)) {
+      return;
+    }
+    for (DrainProgress drain : drainById.values()) {
+      DrainTarget target = drain.getRequest().target();
+      drain.applyRenames(
+          new DrainTarget(
+              renames.mapLink(target.link()),
+              renames.mapName(Scope.DEVICE, target.device()),
+              target.ifindex(),
+              renames.mapName(Scope.DEVICE, target.peer()),
+              target.regions().stream().map(name -> renames.mapName(Scope.REGION, name)).toList()),
+          renames::mapLink);
+    }
+    DrainBudget renamedBudget = budget.applyRenames(renames);
+    budgetRevision += renamedBudget.equals(budget) ? 0 : 1;
+    budget = renamedBudget;
   }
 
   void markRestored(long restoreMs) {
@@ -287,7 +313,10 @@ public final class DrainLog implements SnapshotPart {
     if (refusal.isPresent()) {
       endDrain(drain, State.REFUSED, refusal.get(), publishedMs);
     } else {
-      drain.grantDrain(reason, publishedMs);
+      // A grant with too early a time would expire as soon as the clocks are corrected.
+      boolean isOnWallClock =
+          hasLogVersion(MIN_VERSION_WITH_RENAMES) && drain.getRequest().replayedMs() == null;
+      drain.grantDrain(reason, isOnWallClock ? Math.max(endMs, publishedMs) : publishedMs);
       drain.markChanged(++lastOffset, publishedMs);
       grantWindowMsById.put(drain.getRequest().id(), endMs);
     }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /** The periods of maintenance. No command changes how they apply to a committed window. */
 public final class MaintenanceLog implements SnapshotPart {
@@ -58,6 +59,11 @@ public final class MaintenanceLog implements SnapshotPart {
       periods.add(period);
     }
     return Collections.unmodifiableList(periods);
+  }
+
+  /** Returns {@link #listPeriods()}, and each period under the name that the next window has. */
+  List<Maintenance> listPeriodsWithPresentNames() {
+    return Stream.concat(listPeriods().stream(), periodById.values().stream()).toList();
   }
 
   /** Returns the periods that apply to the window at {@code windowStartMs}. */

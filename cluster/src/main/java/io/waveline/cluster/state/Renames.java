@@ -72,7 +72,11 @@ public record Renames(Map<MaintenanceTarget, String> newNameByTarget) {
   }
 
   String mapLink(String link) {
-    return mapTarget(new MaintenanceTarget(Scope.LINK, link)).name();
+    return mapName(Scope.LINK, link);
+  }
+
+  String mapName(Scope scope, String name) {
+    return mapTarget(new MaintenanceTarget(scope, name)).name();
   }
 
   void writeTo(BinaryWriter writer) {

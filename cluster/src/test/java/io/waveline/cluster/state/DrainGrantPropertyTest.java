@@ -6,16 +6,17 @@ import io.waveline.cluster.state.RandomFabric.Cable;
 import io.waveline.cluster.state.RandomFabric.Loads;
 import io.waveline.cluster.state.RandomFabric.Node;
 import io.waveline.cluster.state.RandomFabric.Trunk;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.window.drain.Drain;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,9 +111,110 @@ final class DrainGrantPropertyTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "unreported-members", message = "goes from")
   void noGrantFillsADistantBundleWithUnreportedDeadMembers() {
     assertNoHarmBesideUnreportedMembers(30, own -> listOtherTrunks(own.upper, own));
+  }
+
+  /** Any bundle may have lost two or three of its four members, if the rest carry its load. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 12, 20, 22, 24, 28})
+  void noGrantFillsAWideBundleWithSeveralUnreportedDeadMembers(int seed) {
+    startRun(seed, 0.45, new RandomFabric.Cabling(4, false));
+    run.reportsMembers = false;
+    run.runWindows(12);
+    List<Trunk> trunks = fabric.cables.stream().map(Cable::trunk).distinct().toList();
+    int requestCount = 0;
+    for (int draw = 0; draw < 300; draw++) {
+      Cable cable = selectElement(selectElement(trunks).cables);
+      Trunk bundle = selectElement(trunks);
+      run.downCables.clear();
+      bundle.cables.stream().skip(1 + random.nextInt(2)).forEach(run.downCables::add);
+      if (!run.downCables.isEmpty()
+          && bundle != cable.trunk()
+          && Collections.max(fabric.computeLoads(run.downCables).utilizations().values()) < 0.92
+          && !findHarm(cable, 1).isEmpty()) {
+        assertRefused(cable);
+        requestCount++;
+      }
+    }
+    assertThat(requestCount).isPositive();
+  }
+
+  /** The sibling is in maintenance or will be, and keeps its traffic meanwhile. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 15, 17, 19})
+  void noGrantFillsASiblingThatStaysInService(int seed) {
+    startRun(seed, 0.7, new RandomFabric.Cabling(2, false));
+    run.runWindows(12);
+    List<Cable> cables =
+        fabric.racks.stream()
+            .flatMap(rack -> rack.trunks.stream().filter(trunk -> trunk.upper.tier > 1).limit(1))
+            .filter(trunk -> trunk.cables.size() > 1)
+            .map(trunk -> trunk.cables.getFirst())
+            .toList();
+    for (Cable cable : cables) {
+      String sibling = cable.trunk().cables.getLast().id();
+      if (seed % 2 == 0) {
+        run.scheduleMaintenance(sibling);
+      } else {
+        run.startMaintenance(sibling, null);
+      }
+    }
+
+    assertHarmfulRequestsRefused(cables.stream());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 6, 8})
+  void noGrantFillsTheOtherCableFromAHostToTheSameSwitch(int seed) {
+    startRun(seed, 0.58, new RandomFabric.Cabling(2, true));
+    run.runWindows(12);
+
+    assertHarmfulRequestsRefused(
+        fabric.cables.stream().filter(cable -> cable.trunk().lower.tier == 0));
+  }
+
+  /** Two thirds of the single-homed hosts use addresses that the inventory lacks. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 12, 13, 14})
+  void noGrantFillsALinkWithOutsideTraffic(int seed) {
+    startRun(seed, 0.8, new RandomFabric.Cabling(2, false));
+    fabric.hosts.stream()
+        .filter(host -> host.trunks.size() == 1 && host.index % 3 > 0)
+        .forEach(run.outsideHosts::add);
+    run.runWindows(12);
+
+    assertHarmfulRequestsRefused(
+        fabric.hosts.stream()
+            .filter(host -> host.trunks.size() > 1)
+            .flatMap(host -> host.trunks.stream())
+            .flatMap(
+                trunk ->
+                    Stream.concat(
+                        Stream.of(trunk),
+                        trunk.upper.trunks.stream().filter(other -> other.upper.tier > 1)))
+            .distinct()
+            .map(trunk -> trunk.cables.getFirst()));
+  }
+
+  private void startRun(int seed, double maxUtilization, RandomFabric.Cabling cabling) {
+    random = createRandom(seed);
+    fabric = new RandomFabric(random, maxUtilization, cabling);
+    run = new DrainRun(fabric, createRandom(-seed), SamplingMode.FLOW);
+    run.updateRoutes();
+  }
+
+  private void assertHarmfulRequestsRefused(Stream<Cable> cables) {
+    assertThat(cables.filter(cable -> !findHarm(cable, 1).isEmpty()))
+        .isNotEmpty()
+        .allSatisfy(this::assertRefused);
+  }
+
+  private void assertRefused(Cable cable) {
+    Drain drain = run.requestDrain(cable);
+    assertThat(drain.state())
+        .as("%s: %s", findHarm(cable, 1), drain.detail())
+        .isEqualTo(Drain.State.REFUSED);
   }
 
   private static List<Trunk> listOtherTrunks(Node node, Trunk own) {
@@ -136,10 +238,7 @@ final class DrainGrantPropertyTest {
         if (trunk.cables.size() > 1
             && cable.equals(cable.trunk().cables.getFirst())
             && !findHarm(cable, 1).isEmpty()) {
-          Drain drain = run.requestDrain(cable);
-          assertThat(drain.state())
-              .as("%s: %s", findHarm(cable, 1), drain.detail())
-              .isEqualTo(Drain.State.REFUSED);
+          assertRefused(cable);
           requestCount++;
         }
       }

@@ -64,6 +64,18 @@ class DrainLogTest {
   }
 
   @Test
+  void keepsAGrantWhenTheClocksAreCorrectedByAnHour() {
+    activateCurrentVersion();
+    clockMs -= HOUR_MS;
+    grantDrain("a");
+
+    clockMs += HOUR_MS;
+    runWindows(6, Service.IN_SERVICE);
+
+    assertThat(getDrain("a").state()).isEqualTo(State.GRANTED);
+  }
+
+  @Test
   void changesTheBudgetOnlyFromItsPresentRevision() {
     Command change = new Command.SetDrainBudget(0, new DrainBudget(9, Map.of()));
 

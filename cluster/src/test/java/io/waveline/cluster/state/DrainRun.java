@@ -4,6 +4,7 @@ import io.waveline.cluster.state.RandomFabric.Cable;
 import io.waveline.cluster.state.RandomFabric.Demand;
 import io.waveline.cluster.state.RandomFabric.Node;
 import io.waveline.cluster.state.RandomFabric.Trunk;
+import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
 import io.waveline.detector.shard.CounterPool;
 import io.waveline.detector.step.Localizer;
@@ -52,6 +53,9 @@ final class DrainRun {
 
   /** The switches whose routes the feed leaves out, and the hosts to which it has none. */
   final Set<Node> unstatedNodes = new HashSet<>();
+
+  /** The hosts that use an address outside the inventory. */
+  final Set<Node> outsideHosts = new HashSet<>();
 
   /** By rack that exports in bursts: their period in windows. */
   final Map<Node, Integer> burstPeriods = new HashMap<>();
@@ -238,8 +242,8 @@ final class DrainRun {
     Node rack = ingress.upper;
     FlowKey key =
         new FlowKey(
-            demand.source().getAddress(),
-            demand.destination().getAddress(),
+            getUsedAddress(demand.source()),
+            getUsedAddress(demand.destination()),
             1024 + random.nextInt(60_000),
             443,
             6);
@@ -266,6 +270,12 @@ final class DrainRun {
       record.startUs -= (long) (20_000 * scale * Math.exp(0.3 * random.nextGaussian()));
     }
     return record;
+  }
+
+  private IpAddress getUsedAddress(Node host) {
+    return outsideHosts.contains(host)
+        ? IpAddress.ofIpv4((12 << 24) + host.index + 1)
+        : host.getAddress();
   }
 
   private int reportIfindex(Node rack, Trunk trunk) {

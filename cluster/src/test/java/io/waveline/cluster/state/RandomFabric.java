@@ -93,10 +93,19 @@ final class RandomFabric {
 
   private final Random random;
   private final double bundleShare;
+  private final Cabling cabling;
+
+  /** {@code hasBundlePairs} gives a dual-homed host two cables to each of its switches. */
+  record Cabling(int bundleSize, boolean hasBundlePairs) {}
+
+  RandomFabric(Random random, double maxUtilization) {
+    this(random, maxUtilization, new Cabling(2, false));
+  }
 
   /** No cable starts above {@code maxUtilization}. */
-  RandomFabric(Random random, double maxUtilization) {
+  RandomFabric(Random random, double maxUtilization, Cabling cabling) {
     this.random = random;
+    this.cabling = cabling;
     bundleShare = random.nextInt(3) / 2.0;
     int kind = random.nextInt(3);
     int planeCount = 3 + random.nextInt(3);
@@ -129,6 +138,9 @@ final class RandomFabric {
         Node host = addNode(hosts, "host", 0);
         if (addTrunk(host, rack).cables.size() == 1 && count > 0 && random.nextInt(3) == 0) {
           addCable(connectNodes(host, racks.getLast()));
+          if (cabling.hasBundlePairs) {
+            host.trunks.forEach(this::addCable);
+          }
         }
       }
       racks.add(rack);
@@ -145,7 +157,7 @@ final class RandomFabric {
     Trunk trunk = connectNodes(lower, upper);
     addCable(trunk);
     if (random.nextDouble() < bundleShare) {
-      addCable(trunk);
+      IntStream.range(1, cabling.bundleSize).forEach(_ -> addCable(trunk));
     }
     return trunk;
   }

@@ -10,6 +10,10 @@ import io.waveline.common.ContentHash;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
 import io.waveline.window.MaintenanceTarget;
+import io.waveline.window.MaintenanceTarget.Scope;
+import io.waveline.window.WindowMaintenance;
+import io.waveline.window.drain.DrainRequest;
+import io.waveline.window.drain.DrainTarget;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.AlarmEvent;
 import io.waveline.window.verdict.WindowLine;
@@ -18,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +153,47 @@ class RenamesTest {
     assertThat(state.getOpenAlarms()).hasSize(expectedAlarmCount);
   }
 
+  @Test
+  void grantsCountAMaintenanceThatBeginsAfterAScheduledRename() {
+    startMaintenance(4, 6);
+    renameLinks(3, "a", "b");
+
+    assertThat(state.getDrains().selectScheduledMaintenance(getWindowMs(2)))
+        .isEqualTo(
+            WindowMaintenance.selectScheduledPeriods(
+                Stream.of("a", "b")
+                    .map(link -> new Maintenance("M1", link, null, null, "optics", 1, 2))
+                    .toList(),
+                0,
+                2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"13, a, agg, east", "14, b, spine, west"})
+  void drainAndBudgetFollowARenameOnceAllMembersDo(
+      int logVersion, String expectedLink, String expectedDevice, String expectedRegion) {
+    applyCommand(new Command.ActivateLog(logVersion));
+    applyCommand(new Command.SetDrainBudget(0, new DrainBudget(4, Map.of("east", 1))));
+    DrainTarget target = new DrainTarget("a", "agg", 7, "tor", List.of("east"));
+    applyCommand(new Command.RequestDrain(new DrainRequest("d", target, "test", getWindowMs(1))));
+
+    applyCommand(
+        createChange(
+            2,
+            state.getTopologyHash(getWindowMs(2)),
+            Map.of(
+                new MaintenanceTarget(Scope.LINK, "a"), "b",
+                new MaintenanceTarget(Scope.DEVICE, "agg"), "spine",
+                new MaintenanceTarget(Scope.REGION, "east"), "west")));
+    assertThat(state.getDrains().findDrain("d").orElseThrow().target()).isEqualTo(target);
+    commitWindow();
+
+    assertThat(state.getDrains().findDrain("d").orElseThrow().target())
+        .isEqualTo(
+            new DrainTarget(expectedLink, expectedDevice, 7, "tor", List.of(expectedRegion)));
+    assertThat(state.getDrains().getBudget().regions()).isEqualTo(Map.of(expectedRegion, 1));
+  }
+
   private List<String> listMaintainedLinks() {
     return IntStream.range(0, 7)
         .mapToObj(
@@ -175,6 +221,11 @@ class RenamesTest {
       names.put(
           new MaintenanceTarget(MaintenanceTarget.Scope.LINK, pairs[index]), pairs[index + 1]);
     }
+    return createChange(windowIndex, previousHash, names);
+  }
+
+  private Command createChange(
+      int windowIndex, ContentHash previousHash, Map<MaintenanceTarget, String> names) {
     return new Command.SetTopologyWithRenames(
         new Command.SetTopology(new ContentHash(0, ++topologyCount), getWindowMs(windowIndex)),
         previousHash,

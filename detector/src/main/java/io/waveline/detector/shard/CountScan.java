@@ -354,7 +354,7 @@ public final class CountScan {
       TraceStatus status = batch.getDataPaths().getStatus(flow);
       if ((status == TraceStatus.AMBIGUOUS || status == TraceStatus.UNTRACEABLE)
           && loadCounts[row] == 1) {
-        excluded.addAmbiguousLoad(flow);
+        excluded.addAmbiguousLoad(flow, chunks.exporters[row]);
       }
       if (excluded.containsRow(row)) {
         continue;

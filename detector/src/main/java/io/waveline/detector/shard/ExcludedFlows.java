@@ -110,17 +110,19 @@ final class ExcludedFlows {
   }
 
   /** Counts by rack the load of a flow that no link between switches has. */
-  void addAmbiguousLoad(int flow) {
+  void addAmbiguousLoad(int flow, int exporter) {
     int row = traced.rows[flow];
     for (int direction = 0; direction < 2; direction++) {
       int host = direction == 0 ? traits.sourceHosts[row] : traits.destinationHosts[row];
-      int index = 2 * topology.getAttachedSwitch(host) + direction;
-      ambiguousLoads.add(
-          Statistic.AMBIGUOUS_LOAD_KIB.getKey(index),
-          traced.weights[flow] * traits.getLoadKibibytes(row));
-      ambiguousLoads.add(
-          Statistic.AMBIGUOUS_SQUARED_LOAD.getKey(index),
-          traced.weights[flow] * traits.computeSquaredLoad(row));
+      int[] racks = topology.listPossibleSwitches(host, exporter);
+      for (int rack : racks) {
+        ambiguousLoads.add(
+            Statistic.AMBIGUOUS_LOAD_KIB.getKey(2 * rack + direction),
+            Math.ceilDiv(traced.weights[flow] * traits.getLoadKibibytes(row), racks.length));
+        ambiguousLoads.add(
+            Statistic.AMBIGUOUS_SQUARED_LOAD.getKey(2 * rack + direction),
+            Math.ceilDiv(traced.weights[flow] * traits.computeSquaredLoad(row), racks.length));
+      }
     }
   }
 

@@ -28,11 +28,14 @@ final class OutsideScan {
   void addRecord(int row) {
     int exporter = chunks.exporters[row];
     if (traits.sourceHosts[row] >= topology.getSwitchCount()) {
-      addLoad(row, OutsideTraffic.FROM_HOSTS, topology.getAttachedSwitch(traits.sourceHosts[row]));
+      addLoad(
+          row,
+          OutsideTraffic.FROM_HOSTS,
+          topology.listPossibleSwitches(traits.sourceHosts[row], exporter));
     } else if (traits.destinationHosts[row] >= topology.getSwitchCount()) {
-      int rack = topology.getAttachedSwitch(traits.destinationHosts[row]);
-      addLoad(row, OutsideTraffic.TO_HOSTS, rack);
-      if (exporter != Topology.NONE && exporter != rack && topology.getTier(exporter) == 1) {
+      int[] racks = topology.listPossibleSwitches(traits.destinationHosts[row], exporter);
+      addLoad(row, OutsideTraffic.TO_HOSTS, racks);
+      if (exporter != Topology.NONE && exporter != racks[0] && topology.getTier(exporter) == 1) {
         addLoad(row, OutsideTraffic.ENTERING, exporter);
       }
     } else if (exporter != Topology.NONE) {
@@ -46,17 +49,20 @@ final class OutsideScan {
     counts.forEach((long key, long count) -> statistics.add(key, count));
   }
 
-  private void addLoad(int row, OutsideTraffic kind, int device) {
-    counts.addTo(
-        Statistic.OUTSIDE_LOAD_KIB.getKey(
-            kind.getCounterIndex(device, findMeteringPoint(row, device))),
-        traits.getLoadKibibytes(row));
-    long squaredLoad = traits.computeSquaredLoad(row);
-    if (squaredLoad > 0 && kind != OutsideTraffic.TO_HOSTS) {
-      counts.addTo(Statistic.OUTSIDE_SQUARED_LOAD.getKey(2 * device), squaredLoad);
-    }
-    if (squaredLoad > 0 && kind != OutsideTraffic.FROM_HOSTS) {
-      counts.addTo(Statistic.OUTSIDE_SQUARED_LOAD.getKey(2 * device + 1), squaredLoad);
+  /** Divides the record's load evenly among {@code devices}. */
+  private void addLoad(int row, OutsideTraffic kind, int... devices) {
+    long squaredLoad = Math.ceilDiv(traits.computeSquaredLoad(row), devices.length);
+    for (int device : devices) {
+      counts.addTo(
+          Statistic.OUTSIDE_LOAD_KIB.getKey(
+              kind.getCounterIndex(device, findMeteringPoint(row, device))),
+          Math.ceilDiv(traits.getLoadKibibytes(row), devices.length));
+      if (squaredLoad > 0 && kind != OutsideTraffic.TO_HOSTS) {
+        counts.addTo(Statistic.OUTSIDE_SQUARED_LOAD.getKey(2 * device), squaredLoad);
+      }
+      if (squaredLoad > 0 && kind != OutsideTraffic.FROM_HOSTS) {
+        counts.addTo(Statistic.OUTSIDE_SQUARED_LOAD.getKey(2 * device + 1), squaredLoad);
+      }
     }
   }
 
@@ -70,7 +76,8 @@ final class OutsideScan {
             ? addressedDevice
             : findNeighbor(chunks.exporters[row], ifindex);
     if (device >= topology.getSwitchCount()) {
-      int meteringPoint = findMeteringPoint(row, topology.getAttachedSwitch(device));
+      int meteringPoint =
+          findMeteringPoint(row, topology.listPossibleSwitches(device, chunks.exporters[row])[0]);
       counts.addTo(
           Statistic.OUTSIDE_HOST_LOAD_KIB.getKey(
               OutsideTraffic.getHostCounterIndex(device, direction, meteringPoint)),

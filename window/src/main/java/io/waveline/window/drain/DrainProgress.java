@@ -8,6 +8,7 @@ import io.waveline.window.drain.Drain.State;
 import io.waveline.window.drain.DrainObservation.Service;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of one drain. Snapshots of the control log store its fields as JSON. */
@@ -31,7 +32,7 @@ public final class DrainProgress {
   /** The most windows for which a decision waits to measure the link's load and slow flows. */
   private static final int MAX_PENDING_WINDOW_COUNT = 4;
 
-  private final DrainRequest request;
+  private DrainRequest request;
   private long offset;
   private State state = State.PENDING;
   private String detail = "The next complete window decides.";
@@ -87,6 +88,11 @@ public final class DrainProgress {
             && state != State.EXPIRED
             && isGrantReleased == null
             && isGrantedAfter(timeMs - RESERVATION_MS);
+  }
+
+  public void applyRenames(DrainTarget renamedTarget, UnaryOperator<String> mapLinkId) {
+    request = request.withTarget(renamedTarget);
+    ignoredLinks = ignoredLinks == null ? null : ignoredLinks.stream().map(mapLinkId).toList();
   }
 
   public void releaseGrant() {

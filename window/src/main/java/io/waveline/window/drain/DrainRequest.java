@@ -15,6 +15,10 @@ public record DrainRequest(
     this(id, target, reason, timeMs, null);
   }
 
+  DrainRequest withTarget(DrainTarget newTarget) {
+    return new DrainRequest(id, newTarget, reason, timeMs, replayedMs);
+  }
+
   /**
    * Returns whether the request arrived before the end of the window that ends at {@code endMs}.
    */
