@@ -33,6 +33,8 @@
   </modules>
 
   <properties>
+    <!-- If true, the methods of a class with @Execution(CONCURRENT) run in one thread for every eight cores. -->
+    <hasConcurrentTests>false</hasConcurrentTests>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>
@@ -235,6 +237,8 @@
             <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g -XX:+UseParallelGC</argLine>
             <systemPropertyVariables>
               <waveline.root>${maven.multiModuleProjectDirectory}</waveline.root>
+              <junit.jupiter.execution.parallel.enabled>${hasConcurrentTests}</junit.jupiter.execution.parallel.enabled>
+              <junit.jupiter.execution.parallel.config.dynamic.factor>0.125</junit.jupiter.execution.parallel.config.dynamic.factor>
             </systemPropertyVariables>
           </configuration>
         </plugin>

@@ -12,6 +12,7 @@
   <properties>
     <!-- These tests only compute, so their classes run in one JVM for every four cores. -->
     <forkCount>0.25C</forkCount>
+    <hasConcurrentTests>true</hasConcurrentTests>
   </properties>
 
   <dependencies>

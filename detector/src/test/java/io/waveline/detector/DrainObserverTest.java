@@ -19,11 +19,14 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs drains through the detector, on flow records. */
 @Tag("integration")
+@Execution(ExecutionMode.CONCURRENT)
 final class DrainObserverTest {
   private static final int HEALTHY_WINDOW_COUNT = 14;
   private static final String LINK = TestFabric.getUplinkId(1, 2);

@@ -11,12 +11,15 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Packet sampling without port counters, in a fabric with bundles and dual-homed hosts. */
 @Tag("integration")
+@Execution(ExecutionMode.CONCURRENT)
 final class SampledCablesTest {
   private static final int HEALTHY_WINDOWS = 12;
 

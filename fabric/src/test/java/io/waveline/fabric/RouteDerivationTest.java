@@ -102,39 +102,41 @@ final class RouteDerivationTest {
 
   @Test
   void knownRoutesHoldForEveryStateOfTheDoubtfulLinks() {
-    for (int seed = 0; seed < 80; seed++) {
-      RandomFabric fabric = new RandomFabric(seed, EcmpHash.OPAQUE);
-      Topology topology = fabric.topology;
-      ShortestPathRoutes routes = new ShortestPathRoutes(topology);
-      RoutingHistory history = new RoutingHistory();
-      BitSet downLinks = new BitSet();
-      int[] doubtfulLinks = {};
-      for (long timeMs = 0; timeMs < 12; timeMs++) {
-        int link = fabric.random.nextInt(topology.getHostCount(), topology.getLinkCount());
-        downLinks.flip(link);
-        routes.setLinkState(link, !downLinks.get(link));
-        if (fabric.random.nextBoolean()) {
-          doubtfulLinks =
-              fabric
-                  .random
-                  .ints(fabric.random.nextInt(4), topology.getHostCount(), topology.getLinkCount())
-                  .toArray();
-          BitSet links = new BitSet();
-          Arrays.stream(doubtfulLinks).forEach(links::set);
-          routes.setDoubtfulLinks(links);
+    IntStream.range(0, 80).parallel().forEach(RouteDerivationTest::assertKnownRoutesHold);
+  }
+
+  private static void assertKnownRoutesHold(int seed) {
+    RandomFabric fabric = new RandomFabric(seed, EcmpHash.OPAQUE);
+    Topology topology = fabric.topology;
+    ShortestPathRoutes routes = new ShortestPathRoutes(topology);
+    RoutingHistory history = new RoutingHistory();
+    BitSet downLinks = new BitSet();
+    int[] doubtfulLinks = {};
+    for (long timeMs = 0; timeMs < 12; timeMs++) {
+      int link = fabric.random.nextInt(topology.getHostCount(), topology.getLinkCount());
+      downLinks.flip(link);
+      routes.setLinkState(link, !downLinks.get(link));
+      if (fabric.random.nextBoolean()) {
+        doubtfulLinks =
+            fabric
+                .random
+                .ints(fabric.random.nextInt(4), topology.getHostCount(), topology.getLinkCount())
+                .toArray();
+        BitSet links = new BitSet();
+        Arrays.stream(doubtfulLinks).forEach(links::set);
+        routes.setDoubtfulLinks(links);
+      }
+      history.apply(RouteBatch.of(routes.deriveUpdates(timeMs), timeMs));
+      RoutingView view = history.getView(topology, timeMs, timeMs);
+      if (doubtfulLinks.length == 0) {
+        assertSameTablesAsFreshStart(view, downLinks);
+      }
+      for (int states = 0; states < 1 << doubtfulLinks.length; states++) {
+        BitSet trueDownLinks = (BitSet) downLinks.clone();
+        for (int index = 0; index < doubtfulLinks.length; index++) {
+          trueDownLinks.set(doubtfulLinks[index], (states >> index & 1) != 0);
         }
-        history.apply(RouteBatch.of(routes.deriveUpdates(timeMs), timeMs));
-        RoutingView view = history.getView(topology, timeMs, timeMs);
-        if (doubtfulLinks.length == 0) {
-          assertSameTablesAsFreshStart(view, downLinks);
-        }
-        for (int states = 0; states < 1 << doubtfulLinks.length; states++) {
-          BitSet trueDownLinks = (BitSet) downLinks.clone();
-          for (int index = 0; index < doubtfulLinks.length; index++) {
-            trueDownLinks.set(doubtfulLinks[index], (states >> index & 1) != 0);
-          }
-          assertKnownPathsAreTrue(view, trueDownLinks);
-        }
+        assertKnownPathsAreTrue(view, trueDownLinks);
       }
     }
   }

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -26,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Executes every grant against the true loads and cabling of a {@link RandomFabric}. */
 @Tag("integration")
+@Execution(ExecutionMode.CONCURRENT)
 final class DrainGrantPropertyTest {
   private static final int FIRST_SEED = Integer.getInteger("drains.firstSeed", 1);
   private static final int SEED_COUNT = Integer.getInteger("drains.seedCount", 40);
