@@ -5,6 +5,7 @@ import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
 import io.waveline.detector.attribution.causes.CountCause;
 import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.localization.CableComparison;
 import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.FastLog;
@@ -36,6 +37,7 @@ public final class BaselineChange {
   private final Episode episode;
   private final Observation observation;
   private final Topology topology;
+  private final CableComparison cables;
   private final int pattern;
   private final int strongestBand;
 
@@ -44,6 +46,7 @@ public final class BaselineChange {
     link = candidate.getLink();
     episode = candidate.getEpisode();
     topology = observation.getTopology();
+    cables = candidate.getLocation().cables;
     pattern = candidate.getPattern();
     strongestBand = episode.findStrongestBand(pattern);
   }
@@ -100,9 +103,13 @@ public final class BaselineChange {
             tolerance * sumFromStrongestBand(Episode.EXPECTED));
   }
 
-  /** Returns whether the outliers are those of a healthy host whose offset must follow it. */
+  /**
+   * Returns whether the outliers are those of a healthy host whose offset must follow it. A host
+   * drifts on all its cables alike.
+   */
   boolean isHostDrift() {
     return topology.isHostLink(link)
+        && !cables.isSlowerThanSiblings()
         && (sumFromStrongestBand(Episode.HALVED)
                 < MAX_DRIFT_HALVED_SHARE * sumFromStrongestBand(Episode.SLOW)
             || (strongestBand == Severity.MILD

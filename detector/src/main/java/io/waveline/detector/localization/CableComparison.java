@@ -127,6 +127,11 @@ public final class CableComparison {
         && findTiedLinks().findAny().isEmpty();
   }
 
+  /** Returns whether the cable is slower than its siblings, and none of them can have its fault. */
+  public boolean isSlowerThanSiblings() {
+    return hasContrast() && findTiedLinks().findAny().isEmpty();
+  }
+
   /** Returns whether the cable has had more slow flows than its siblings, if only by chance. */
   public boolean hasContrast() {
     return sums.links.length > 0 && computeContrast(ownMember) > 0;

@@ -30,7 +30,6 @@ class FaultyCablesTest {
 
   /** The fault slows about 400 flows in two minutes. */
   @Test
-  @ExpectedFailure(bug = "known-52", message = "changes that name the cable")
   void namesACableWithATwentiethOfItsRate() throws IOException {
     SimulatedFabric fabric = new SimulatedFabric(directory, DUAL_HOMED_HOSTS, FLOW_SAMPLING);
     fabric.addEvent("L20", 60, 900, "reduced_rate, rate_factor: 0.05, direction: both");
@@ -38,5 +37,15 @@ class FaultyCablesTest {
     assertThat(fabric.analyzeRun(180, 1))
         .as("changes that name the cable")
         .containsAnyOf("alarm L20 raised", "suspected_fault L20 raised");
+  }
+
+  /** No switch meters the blocked flows, and the host's ACKs stall flows toward both cables. */
+  @Test
+  @ExpectedFailure(bug = "known-52", message = "alarms of the cable")
+  void raisesTheAlarmOfACableThatBlocksSomeOutboundFlows() throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, DUAL_HOMED_HOSTS, FLOW_SAMPLING);
+    fabric.addEvent("L20", 60, 900, "blackhole, flow_fraction: 0.3, direction: up");
+
+    assertThat(fabric.analyzeRun(180, 1)).as("alarms of the cable").contains("alarm L20 raised");
   }
 }
