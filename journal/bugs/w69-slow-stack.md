@@ -13,3 +13,5 @@ The fault of 0.55 ms in `fault-with-failing-switch:1177` gets an advisory, so th
 
 **Still open with finer timestamps.** Applying the doubt there left delays that grew to 0.9 ms in an hour, and to 2 ms in 20 minutes, without an alarm until the tests ended. Limiting it to 0.45 ms did the same to the first.
 `SignaturePolicyTest.raisesNoAlarmForTheDelayOfAHostsStackWithMicrosecondTimestamps` is expected to fail.
+
+A second attempt with the limit of 0.45 ms showed why no limit fits both. `OpenMemoryBugsTest` requires an alarm for a link that adds 0.5 ms, which is fitted as 0.44 ms, and coalesced interrupts add up to 0.45 ms. Both add a constant time to each round trip of all the host's flows, so their records are equal.

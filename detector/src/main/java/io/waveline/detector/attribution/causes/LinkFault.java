@@ -31,6 +31,9 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
 
   private static final double ONSET_EVIDENCE = 20;
 
+  /** Outages that are further apart can be separate events, such as the steps of an upgrade. */
+  private static final long MAX_OUTAGE_INTERVAL_MS = 30_000;
+
   public static LinkFault fitFlows(FlowSelection flows) {
     Fit path = PathImpairments.fitFlows(flows);
     Outage outage = Outage.fitFlows(flows);
@@ -166,10 +169,15 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
     return 0;
   }
 
-  /** Returns whether the fault also shows in the flows outside the longest {@link SingleOutage}. */
+  /**
+   * Returns whether the fault's latest flows also show it outside their longest {@link
+   * SingleOutage}.
+   */
   public boolean exceedsSingleOutage() {
-    SingleOutage longest = SingleOutage.findLongest(flows.listFlows());
-    return flows.filterFlows(flow -> !longest.explainsFlow(flow)).sumLogRatios(fit)
+    long fromMs = flows.findLatestImpairmentMs(fit) - MAX_OUTAGE_INTERVAL_MS;
+    FlowSelection latest = flows.filterFlows(flow -> flow.getExposureMs() >= fromMs);
+    SingleOutage longest = SingleOutage.findLongest(latest.listFlows());
+    return latest.filterFlows(flow -> !longest.explainsFlow(flow)).sumLogRatios(fit)
         >= ONSET_EVIDENCE;
   }
 
