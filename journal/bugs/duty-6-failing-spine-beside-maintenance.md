@@ -9,6 +9,16 @@ Found by an independent model testing operations. A spine of three links lost 10
 
 **Fix.** `MaintenanceTies.isInSeries` takes the former flows out of the margin. `JointLocation` tests the slow flows that cannot cross the maintenance, and gives one `link_set` for the tied causes. The three reported runs get a `link_set` with both links after 25 s.
 
-**Not changed.** In one of three seeds, a failing rack switch behind opaque hashes with a host link in maintenance gets an alarm on one of its lossy uplinks, 20 s before its `switch` advisory.
-
 **Test.** `PlannedWorkTest.lossySpineWithALinkInMaintenanceGetsALinkSet`.
+
+## A failing rack switch
+
+In one of three seeds, a failing rack switch behind opaque hashes with a host link in maintenance got an alarm on one of its lossy uplinks, 20 s before its `switch` advisory.
+
+**Cause.** The maintenance was incidental. One uplink, its ACK channels and two host links together explained all slow flows, each with its tolerance. The other three uplinks then had no excess of their own, and voted as certainly healthy, although 86% to 92% of the data flows were slow on all four. A healthy minority rules out the switch.
+
+**Fix.** If other causes explain a sibling of the same tier, its evidence for health is at most the evidence that the candidate's data flows are slow over 1.25 times as often as its own.
+
+**Test.** `PlannedWorkTest.lossyRackSwitchWithAHostLinkInMaintenanceGetsOnlyItsAdvisory`, and `failing-switches:32684` in `regressions/runs.txt`, which is a failing aggregation switch without maintenance. Both failed before.
+
+**Still open.** In `failing-switches:14684`, a rack switch of dual-homed hosts loses 3% on all its links, and one of its two uplinks gets an alarm before the `switch` advisory. That uplink's data and ACK channels alone explain the slow flows of all other links, so the other uplink cannot vote, and the host links vote as healthy. It was the only one of 40 failing switches with such an alarm after the fix, and is in `known-failures.txt`.

@@ -4,7 +4,6 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static io.waveline.detector.TestFabric.HOSTS_PER_RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.window.verdict.Verdict;
 import java.util.List;
@@ -63,7 +62,6 @@ class FailingSwitchesTest {
 
   /** The rack's other uplink leads to the lossy spine, so both of its uplinks are slow. */
   @Test
-  @ExpectedFailure(bug = "detector-3", message = "alarms for the uplink")
   void raisesTheAlarmOfAMilderFaultOnTheOnlyUplinkThatAvoidsALossySpine() {
     String uplink = TestFabric.getUplinkId(2, 0);
     useTwoSpines();

@@ -42,6 +42,9 @@ public final class Siblings {
 
   private static final double SLOW_RATE_SHARE = 0.5;
 
+  /** Links to one tier that share a cause differ by up to this factor in their outlier rates. */
+  private static final double MAX_ALIKE_RATE_RATIO = 1.25;
+
   /** The share of a sibling's explained outliers that counts as its background, for their noise. */
   private static final double EXPLAINED_NOISE_SHARE = 0.3;
 
@@ -72,6 +75,7 @@ public final class Siblings {
   private final Watchlist watchlist;
   private final Observation observation;
   private final Topology topology;
+  private final BitSet failingSwitches = new BitSet();
 
   /** By band: this window's share of outliers, those of all causes included. */
   private final double[] fabricRates = new double[BAND_COUNT];
@@ -105,6 +109,7 @@ public final class Siblings {
     this.watchlist = watchlist;
     this.observation = observation;
     topology = observation.getTopology();
+    watchlist.advisories.listAdvisedSwitches(topology).forEach(failingSwitches::set);
     Arrays.setAll(fabricRates, this::estimateFabricRate);
     BitSet candidateLinks = new BitSet();
     for (WindowEvidence evidence : evidences) {
@@ -194,7 +199,20 @@ public final class Siblings {
 
   /** Returns whether {@code sibling} takes part in the tests of {@code link}. */
   private boolean isCompared(int link, int sibling) {
-    return sibling != link && !watchlist.hasOpenAlarm(sibling);
+    return sibling != link && !watchlist.hasOpenAlarm(sibling) && !hasOtherSwitch(link, sibling);
+  }
+
+  /** Returns whether {@code sibling} leads to a failing switch that {@code link} does not have. */
+  private boolean hasOtherSwitch(int link, int sibling) {
+    for (int end = 0; end < 2; end++) {
+      int device = getEndDevice(topology, sibling, end);
+      if (failingSwitches.get(device)
+          && device != getEndDevice(topology, link, 0)
+          && device != getEndDevice(topology, link, 1)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Adds this window's evidence on each sibling to the candidate's episode. */
@@ -220,7 +238,8 @@ public final class Siblings {
         IntOpenHashSet.toSet(
             IntStream.of(directedLinks)
                 .map(link -> link >> 1)
-                .filter(link -> sumTiers(link) == sumTiers(candidate.getLink())));
+                .filter(link -> sumTiers(link) == sumTiers(candidate.getLink()))
+                .filter(link -> !hasOtherSwitch(candidate.getLink(), link)));
     links.remove(candidate.getLink());
     int pattern = candidate.getPattern();
     int firstBand = findFirstBand(candidate.getEpisode(), pattern);
@@ -236,6 +255,13 @@ public final class Siblings {
         SiblingExcess excess =
             splitExcess(evidence, link, links, shared.getOrDefault(link, noCounts), firstBand);
         increments[index] = testSibling(evidence, pattern, firstBand, directedLinks[index], excess);
+        if (links.contains(link)) {
+          increments[index] =
+              (float)
+                  Math.min(
+                      increments[index],
+                      computeMaxEvidence(evidence, pattern, firstBand, directedLinks[index]));
+        }
       } else {
         increments[index] = SiblingEvidence.NOT_COMPARED;
       }
@@ -251,6 +277,41 @@ public final class Siblings {
                     directedLinks[index] >> 1,
                     shared.getOrDefault(directedLinks[index] >> 1, noCounts),
                     firstBand));
+  }
+
+  /**
+   * Returns the most evidence in nats that a sibling of a core link can have for its health. The
+   * tolerances of several causes can explain all its outliers, although the flows whose data is
+   * known to cross it are slow as often as the candidate's.
+   */
+  private double computeMaxEvidence(
+      WindowEvidence evidence, int pattern, int firstBand, int directedLink) {
+    WindowEvidence sibling = evidenceByLink.get(directedLink >> 1);
+    if (sibling == null || !sibling.isExplainedByOthers() || topology.isHostLink(evidence.link)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double outlierCount = 0;
+    double expectedCount = 0;
+    for (int direction = 0; direction < 2; direction++) {
+      int otherDirection = direction ^ (directedLink & 1);
+      if (Hypotheses.getChannelWeight(pattern, direction) > 0
+          && evidence.hasKnownPaths(direction)
+          && sibling.hasKnownPaths(otherDirection)) {
+        for (int band = firstBand; band < BAND_COUNT; band++) {
+          int cell = Cells.getCell(direction, band);
+          int otherCell = Cells.getCell(otherDirection, band);
+          outlierCount += evidence.getOutlierCount(cell);
+          expectedCount +=
+              evidence.getTestedCount(cell)
+                  * sibling.getOutlierCount(otherCell)
+                  / Math.max(1, sibling.getTestedCount(otherCell));
+        }
+      }
+    }
+    // Both counts are noisy, which halves the evidence.
+    return expectedCount == 0
+        ? Double.POSITIVE_INFINITY
+        : FastLog.computeExcessEvidence(outlierCount, MAX_ALIKE_RATE_RATIO * expectedCount) / 2;
   }
 
   private boolean hasOtherImpairment(int link, int sibling) {

@@ -42,6 +42,14 @@ public final class Advisories {
         .filter(device -> device != Topology.NONE && !topology.isHost(device));
   }
 
+  /** Returns the switches that have an open advisory. */
+  public IntStream listAdvisedSwitches(Topology topology) {
+    return entries.stream()
+        .filter(advisory -> advisory.isOpen && advisory.subject.cause() == AdvisoryCause.SWITCH)
+        .mapToInt(advisory -> topology.findDevice(advisory.subject.device()))
+        .filter(device -> device != Topology.NONE);
+  }
+
   /** Returns whether an open advisory names {@code link}, and only links of {@code links}. */
   boolean hasAdvisoryWithin(int link, BitSet links, Topology topology) {
     return entries.stream()

@@ -271,7 +271,7 @@ public final class WindowEvidence {
   }
 
   /** The records of ACKs, which can be half of all, report no data path. */
-  boolean hasKnownPaths(int channel) {
+  public boolean hasKnownPaths(int channel) {
     return certainShares[channel] > 0.25;
   }
 

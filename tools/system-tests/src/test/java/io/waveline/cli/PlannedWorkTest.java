@@ -116,6 +116,17 @@ class PlannedWorkTest {
                     .doesNotContain("L144"));
   }
 
+  /** Behind opaque hashes, one uplink and some host links can explain all slow flows. */
+  @Test
+  void lossyRackSwitchWithAHostLinkInMaintenanceGetsOnlyItsAdvisory() throws IOException {
+    SimulatedFabric fabric =
+        new SimulatedFabric(directory, "planes: 4, opaque_fraction: 1", FLOW_SAMPLING);
+    fabric.addMaintenance("link", "L0", 40, 900);
+    fabric.addEvent("L0", 60, 180, "switch_failure, loss_rate: 0.1, direction: both");
+
+    assertThat(fabric.analyzeRun(110, 1)).singleElement().asString().startsWith("switch");
+  }
+
   /** With two pods, all flows of a spine link also cross the spine's other link. */
   @ParameterizedTest
   @ValueSource(
