@@ -1,5 +1,8 @@
 package io.waveline.cli;
 
+import java.time.Instant;
+import io.waveline.cluster.state.TopologyHistory;
+import io.waveline.common.UnixTimes;
 import io.waveline.cluster.state.ArchivedRoutes;
 import io.waveline.cluster.state.Backup;
 import io.waveline.common.InvalidInputException;
@@ -131,7 +134,7 @@ final class RoutesCommand {
       @Option(
               names = "--from-ms",
               paramLabel = "TIME",
-              description = "The start, up to 7 days back; default: about an hour ago.")
+              description = "The start, up to 7 days back, which also selects the inventory; default: about an hour ago, with the present inventory.")
           @Nullable Long fromMs,
       @Option(
               names = "--to-ms",
@@ -142,18 +145,28 @@ final class RoutesCommand {
     if (fromMs == null && toMs != null) {
       throw new InvalidInputException("--to-ms needs --from-ms");
     }
-    record Routing(RoutingHistory history, Topology topology) {}
+    if (fromMs != null) {
+      UnixTimes.requireMilliseconds("--from-ms", fromMs);
+    }
+    record Routing(RoutingHistory history, Topology topology, TopologyHistory topologies) {}
     try (ClusterClient client = cluster.openClient(Permission.READ)) {
       Routing routing =
           StateDownload.readState(
               client,
-              (snapshot, blobs) ->
-                  new Routing(
-                      fromMs == null
-                          ? Backup.loadRoutes(snapshot, blobs)
-                          : ArchivedRoutes.loadRoutes(
-                              snapshot, blobs, fromMs, toMs == null ? Long.MAX_VALUE : toMs),
-                      Backup.loadTopology(snapshot, blobs)));
+              (snapshot, blobs) -> {
+                TopologyHistory topologies = TopologyHistory.decodeSnapshot(snapshot);
+                return fromMs == null
+                    ? new Routing(Backup.loadRoutes(snapshot, blobs), Backup.loadTopology(snapshot, blobs), topologies)
+                    : new Routing(
+                        ArchivedRoutes.loadRoutes(snapshot, blobs, fromMs, toMs == null ? Long.MAX_VALUE : toMs),
+                        topologies.getNearestVersion(fromMs).loadTopology(blobs),
+                        topologies);
+              });
+      for (long changeMs : routing.topologies().listChangesMs(routing.history().getRetainedFromMs(), routing.history().getWatermarkMs())) {
+        System.err.printf(
+            "warning: the inventory changed at %d (%s), and these routes are for %s; give 'routes export' and 'topology export' the same --from-ms, with no change between it and the period to analyze%n",
+            changeMs, Instant.ofEpochMilli(changeMs), fromMs == null ? "the present one" : "that of --from-ms");
+      }
       RouteFeedWriter writer = new RouteFeedWriter(new FileOutputStream(FileDescriptor.out));
       HistoryExport.writeFeed(routing.history(), routing.topology(), writer);
       writer.flush();

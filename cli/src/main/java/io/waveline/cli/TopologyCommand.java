@@ -1,5 +1,7 @@
 package io.waveline.cli;
 
+import io.waveline.cluster.state.TopologyHistory;
+import io.waveline.common.UnixTimes;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
 import io.waveline.common.Yaml;
@@ -37,7 +39,7 @@ final class TopologyCommand {
         names = "--from-ms",
         paramLabel = "TIME",
         description =
-            "Applies from the window that contains this Unix time in milliseconds (default: the next window).")
+            "Selects the window that contains this Unix time in milliseconds (default: the next window). A change applies from it on, but to no published window.")
     private @Nullable Long fromMs;
 
     String toQuery() {
@@ -86,13 +88,32 @@ final class TopologyCommand {
       throws IOException {
     try (ClusterClient client = cluster.openClient(Permission.READ)) {
       Topology topology =
-          new ClusterTopology(client)
-              .fetchSchedule()
-              .findVersion(Objects.requireNonNullElse(effectiveTime.fromMs, Long.MIN_VALUE))
-              .orElseThrow(() -> new InvalidInputException("the cluster has no topology"))
-              .topology();
+          effectiveTime.fromMs == null
+              ? fetchNextTopology(client)
+              : fetchTopology(client, UnixTimes.requireMilliseconds("--from-ms", effectiveTime.fromMs));
       topology.writeCsv(Files.createDirectories(directory));
     }
+  }
+
+  private static Topology fetchNextTopology(ClusterClient client) throws IOException {
+    return new ClusterTopology(client)
+        .fetchSchedule()
+        .findVersion(Long.MIN_VALUE)
+        .orElseThrow(() -> new InvalidInputException("the cluster has no topology"))
+        .topology();
+  }
+
+  /** Reads the state, because the API of an earlier release answers with the next topology. */
+  private static Topology fetchTopology(ClusterClient client, long timeMs) throws IOException {
+    return StateDownload.readState(
+        client,
+        (snapshot, blobs) -> {
+          TopologyHistory history = TopologyHistory.decodeSnapshot(snapshot);
+          return history
+              .findVersion(timeMs)
+              .orElseThrow(() -> new InvalidInputException(history.describeAbsence(timeMs)))
+              .loadTopology(blobs);
+        });
   }
 
   @Command(

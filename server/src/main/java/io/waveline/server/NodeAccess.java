@@ -1,5 +1,6 @@
 package io.waveline.server;
 
+import io.waveline.cluster.state.ArchivePage.StoredTopology;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.archive.ArchiveReader;
 import io.waveline.cluster.state.Command;
@@ -72,6 +73,15 @@ public final class NodeAccess {
             analyzer
                 .getRouting()
                 .loadTopology(analyzer.getState().getNextWindowStartMs(), callback));
+  }
+
+  /** Returns an archived, recent or scheduled topology. */
+  public Topology loadTopology(StoredTopology version) {
+    return this.<Optional<Topology>>query(
+            analyzer ->
+                Optional.ofNullable(
+                    analyzer.getRouting().getTopologies().getIfPresent(version.hash())))
+        .orElseGet(() -> archive.loadTopology(version));
   }
 
   public ArchiveReader getArchive() {

@@ -68,6 +68,7 @@ class ArchivedHistoryTest {
     cluster.setLinks(TwoPodCluster.LINKS);
     cluster.publishWindow(8 * WINDOWS_PER_DAY);
     TestCluster.waitUntil(() -> getAnswers(0, 0).contains("is before the retained history"));
+    assertThat(getAnswers(0, 0)).contains("the topology of 2023-11-14T22:13:20Z is not retained");
   }
 
   /** Returns the answers about each window at the time when it was the latest. */
@@ -133,6 +134,7 @@ class ArchivedHistoryTest {
             "devices/db/pod?",
             "overview?",
             "alarms/open?",
+            "topology/content?from_ms=" + getStartMs(window) + "&",
             "trace?source=db&destination=web&source_port=1&destination_port=2&")) {
       HttpRequest.Builder request =
           cluster.nodes.createRequest(nodeId, "/api/v1/" + path + "time_ms=" + getStartMs(window));

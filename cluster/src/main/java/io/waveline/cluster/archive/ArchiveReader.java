@@ -1,5 +1,7 @@
 package io.waveline.cluster.archive;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import io.waveline.cluster.state.ArchivePage;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
@@ -89,12 +91,12 @@ public final class ArchiveReader {
         windowStartMs + Windows.LENGTH_MS + page.routeMarginMs());
   }
 
-  private Topology loadTopology(ArchivePage.StoredTopology stored) {
-    byte[] base = Compression.decompress(fetchBlob.apply(stored.baseHash()));
-    return Topology.decode(
-        stored.deltaHash() == null
-            ? base
-            : Compression.decompressDelta(base, fetchBlob.apply(stored.deltaHash())));
+  public Topology loadTopology(ArchivePage.StoredTopology stored) {
+    try {
+      return stored.loadTopology(fetchBlob::apply);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private VerdictPage loadVerdictPage(ArchivePage page) {

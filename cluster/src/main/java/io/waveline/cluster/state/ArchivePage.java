@@ -1,5 +1,8 @@
 package io.waveline.cluster.state;
 
+import java.io.IOException;
+import io.waveline.fabric.Topology;
+import io.waveline.common.Compression;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
@@ -29,7 +32,13 @@ public record ArchivePage(
    * @param deltaHash null if the base is the topology itself
    */
   public record StoredTopology(
-      ContentHash hash, ContentHash baseHash, @Nullable ContentHash deltaHash) {}
+      ContentHash hash, ContentHash baseHash, @Nullable ContentHash deltaHash) {
+    public Topology loadTopology(Backup.BlobSource blobs) throws IOException {
+      byte[] base = Compression.decompress(blobs.fetchBlob(baseHash));
+      return Topology.decode(
+          deltaHash == null ? base : Compression.decompressDelta(base, blobs.fetchBlob(deltaHash)));
+    }
+  }
 
   Stream<ContentHash> streamBlobs() {
     return Stream.concat(

@@ -1,5 +1,6 @@
 package io.waveline.cluster.state;
 
+import io.waveline.fabric.Topology;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
@@ -15,8 +16,8 @@ public final class ArchivedRoutes {
   private ArchivedRoutes() {}
 
   /**
-   * Returns the routes of the present topology's switches from {@code fromMs} to {@code toMs}, or
-   * to the routing watermark if that is earlier. They are unknown where the cluster has none.
+   * Returns the routes from {@code fromMs} to {@code toMs} of the switches that the topology had at
+   * {@code fromMs}, or only up to the routing watermark if that is earlier. They are unknown where the cluster has none.
    */
   public static RoutingHistory loadRoutes(
       byte[] snapshot, Backup.BlobSource blobs, long fromMs, long toMs) throws IOException {
@@ -27,7 +28,8 @@ public final class ArchivedRoutes {
           "the cluster has no routes from %d to %d ms; its routing watermark is %d"
               .formatted(fromMs, toMs, latest.getWatermarkMs()));
     }
-    HistorySlice slice = new HistorySlice(Backup.loadTopology(snapshot, blobs), fromMs, endMs);
+    Topology topology = TopologyHistory.decodeSnapshot(snapshot).getNearestVersion(fromMs).loadTopology(blobs);
+    HistorySlice slice = new HistorySlice(topology, fromMs, endMs);
     long coveredMs = fromMs;
     for (Map.Entry<Long, ContentHash> part :
         listHistories(snapshot).tailMap(fromMs, false).entrySet()) {

@@ -170,6 +170,11 @@ public final class ClusterState {
     return settings.getValue(windowStartMs);
   }
 
+  /** Returns the start of the oldest retained settings. Requires a topology. */
+  public long getSettingsRetainedFromMs() {
+    return settings.getVersionsFrom(Long.MIN_VALUE).firstKey();
+  }
+
   /** Returns the analysis version of a recent or future window. */
   public int getAnalysisVersion(long windowStartMs) {
     return analysisVersions.getValue(windowStartMs);

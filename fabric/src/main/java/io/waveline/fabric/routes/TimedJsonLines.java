@@ -1,5 +1,6 @@
 package io.waveline.fabric.routes;
 
+import io.waveline.common.UnixTimes;
 import io.waveline.common.InvalidInputException;
 import java.io.CharConversionException;
 import java.io.Closeable;
@@ -28,8 +29,6 @@ final class TimedJsonLines implements Closeable {
   /** The year 9999. A larger value is a time in microseconds or nanoseconds. */
   private static final long MAX_TIME_MS = 253_402_300_799_999L;
 
-  /** The year 2001 in seconds, or January 1970 in milliseconds. */
-  private static final long MIN_EPOCH_SECONDS = 1_000_000_000;
 
   /** The end of a parser message that names one of its features. */
   private static final Pattern PARSER_ADVICE =
@@ -175,7 +174,7 @@ final class TimedJsonLines implements Closeable {
     if (timeMs < 0) {
       throw createError("time_ms is missing");
     }
-    if (timeMs >= MIN_EPOCH_SECONDS && timeMs < 10 * MIN_EPOCH_SECONDS) {
+    if (UnixTimes.isInSeconds(timeMs)) {
       throw createError("time_ms " + timeMs + " is in seconds; expected Unix milliseconds");
     }
     long previousTimeMs = isWatermark ? watermarkMs : latestTimeMs;

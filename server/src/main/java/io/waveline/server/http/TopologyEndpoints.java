@@ -1,5 +1,10 @@
 package io.waveline.server.http;
 
+import io.waveline.cluster.state.ArchivePage.StoredTopology;
+import io.waveline.cluster.state.TopologyHistory;
+import io.javalin.http.NotFoundResponse;
+import java.time.Instant;
+import io.waveline.common.UnixTimes;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
@@ -81,15 +86,17 @@ public final class TopologyEndpoints {
   }
 
   private void sendContent(Context context) {
-    long timeMs = Requests.getTimeMs(context, "from_ms", Command.NEXT_WINDOW);
-    Topology topology =
-        loadTopology(
-            node.query(
-                analyzer -> {
-                  ClusterState state = analyzer.getState();
-                  requireTopology(state);
-                  return state.getTopologyHash(Math.max(timeMs, state.getNextWindowStartMs()));
-                }));
+    long fromMs = getFromMs(context);
+    StoredTopology version =
+        node.query(
+            analyzer -> {
+              long timeMs = selectTimeMs(analyzer.getState(), fromMs);
+              TopologyHistory history = new TopologyHistory(analyzer.getState());
+              return history
+                  .findVersion(timeMs)
+                  .orElseThrow(() -> new NotFoundResponse(history.describeAbsence(timeMs)));
+            });
+    Topology topology = node.loadTopology(version);
     // The lock bounds the memory of concurrent requests to one uncompressed encoding.
     synchronized (parserLock) {
       context
@@ -170,21 +177,31 @@ public final class TopologyEndpoints {
   }
 
   private void sendSettings(Context context) {
-    long timeMs = Requests.getTimeMs(context, "from_ms", Command.NEXT_WINDOW);
-    Responses.sendJson(
-        context,
-        node.query(
-            analyzer -> {
-              ClusterState state = analyzer.getState();
-              requireTopology(state);
-              return state.getSettings(Math.max(timeMs, state.getNextWindowStartMs()));
-            }));
+    long fromMs = getFromMs(context);
+    Responses.sendJson(context, node.query(analyzer -> requireSettings(analyzer.getState(), fromMs)));
+  }
+
+  private static AnalysisSettings requireSettings(ClusterState state, long fromMs) {
+    long timeMs = selectTimeMs(state, fromMs);
+    if (timeMs < state.getSettingsRetainedFromMs()) {
+      throw new NotFoundResponse(
+          "the settings of %s are not retained; the oldest retained ones apply from %s"
+              .formatted(
+                  Instant.ofEpochMilli(timeMs),
+                  Instant.ofEpochMilli(state.getSettingsRetainedFromMs())));
+    }
+    return state.getSettings(timeMs);
+  }
+
+  private static long selectTimeMs(ClusterState state, long fromMs) {
+    requireTopology(state);
+    return fromMs == Command.NEXT_WINDOW ? state.getNextWindowStartMs() : fromMs;
   }
 
   private void setSettings(Context context) throws IOException {
     long fromMs = getFromMs(context);
-    Command change =
-        new Command.SetSettings(Requests.readBody(context, AnalysisSettings.class), fromMs);
+    AnalysisSettings settings = Requests.readBody(context, AnalysisSettings.class);
+    Command change = new Command.SetSettings(settings, fromMs);
     long revision = requireRevision(context);
     node.awaitFenceAdmission();
     if (!node.commit(new Command.ChangeAtRevision(revision, change))) {
@@ -192,7 +209,7 @@ public final class TopologyEndpoints {
           ? new ConflictResponse("settings can be changed once the cluster has a topology")
           : createRevisionError(revision);
     }
-    sendSettings(context);
+    Responses.sendJson(context, settings);
   }
 
   private long getRevision() {
@@ -217,6 +234,6 @@ public final class TopologyEndpoints {
   }
 
   private static long getFromMs(Context context) {
-    return Requests.getLong(context, "from_ms", Command.NEXT_WINDOW, 0, Requests.MAX_TIME_MS);
+    return UnixTimes.requireMilliseconds("from_ms", Requests.getLong(context, "from_ms", Command.NEXT_WINDOW, 0, Requests.MAX_TIME_MS));
   }
 }

@@ -435,7 +435,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/topology/content:
     get:
-      summary: The topology of the next window or a later one, in an internal encoding. `waveline topology export` turns it into CSV files.
+      summary: The topology of the next window, or of a past or scheduled time, in an internal encoding. `waveline topology export` turns it into CSV files.
       parameters: [{$ref: "#/components/parameters/FromMs"}]
       responses:
         "200":
@@ -466,7 +466,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/settings:
     get:
-      summary: The analysis settings.
+      summary: The analysis settings of the next window, or of a past or scheduled time.
       parameters: [{$ref: "#/components/parameters/FromMs"}]
       responses:
         "200": {$ref: "#/components/responses/Settings"}
