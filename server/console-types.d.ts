@@ -13,6 +13,8 @@ interface WindowLine {
   coverage: number;
   record_count: number;
   findings: Findings;
+  failure?: string;
+  skipped?: string;
   published_ms: number;
 }
 interface Evidence {

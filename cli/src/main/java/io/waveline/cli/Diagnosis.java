@@ -170,6 +170,9 @@ final class Diagnosis {
   }
 
   void checkExporters(Verdict verdict) {
+    if (verdict.window().discardsMessages()) {
+      return;
+    }
     ExporterReport report = verdict.exporters();
     report.inputProblems().forEach(problem -> problems.add(InputAdvice.describeProblem(problem)));
     addCounted(

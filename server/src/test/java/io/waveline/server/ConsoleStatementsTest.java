@@ -250,6 +250,31 @@ class ConsoleStatementsTest {
   }
 
   @Test
+  void blamesNoExporterForASkippedWindow() throws Exception {
+    cluster.publishWindow(0);
+    cluster.publishSkippedWindow(1);
+
+    assertThat(openPage("health?time_ms=" + getStartMs(1)))
+        .contains("The exporters' state is unknown")
+        .doesNotContain("Silent");
+    assertThat(openPage("link?id=up0&time_ms=" + getStartMs(1))).contains("The cluster skipped");
+  }
+
+  @Test
+  void datesATimeOfDayWithAnOffsetByItsLatestOccurrence() throws Exception {
+    cluster.publishWindow(0);
+    cluster.publishWindow(1);
+
+    for (String text : List.of("22:13:20", "07:13:20+09:00", "23:13:20-23:00")) {
+      openPage("");
+      browser.sendKeys(By.name("time"), text + Keys.ENTER);
+      assertThat((String) browser.executeScript("return location.hash"))
+          .as(text)
+          .endsWith("time_ms=" + getStartMs(0));
+    }
+  }
+
+  @Test
   void countsTheLinksOfAPastWindowsTopology() throws Exception {
     cluster.nodes.publishWindow(0);
     cluster.setLinks(TwoPodCluster.LINKS + "up2,agg0,3,spine,5,100,,\n");

@@ -1,5 +1,7 @@
 package io.waveline.server;
 
+import io.waveline.cluster.state.SkippedWindows;
+import io.waveline.protocol.SkippedSpan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.state.Command;
@@ -113,6 +115,15 @@ final class TwoPodCluster implements AutoCloseable {
                 .getNode(nodeId)
                 .query(
                     analyzer -> analyzer.getState().getNextWindowStartMs() > getStartMs(window)));
+  }
+
+  /** Decides to skip one window for overload, and publishes it. */
+  void publishSkippedWindow(int window) throws Exception {
+    var span = new SkippedSpan(getStartMs(window), getStartMs(window + 1));
+    var decision = new SkippedWindows.Decision(span, 2 * Windows.LENGTH_MS);
+    NodeAccess node = nodes.getNode(0);
+    TestCluster.waitUntil(() -> node.commit(new Command.SkipWindows(node.query(analyzer -> analyzer.getState().getAttempt()), decision)));
+    publishWindow(window);
   }
 
   void publishGap(int startWindow, int endWindow) throws Exception {

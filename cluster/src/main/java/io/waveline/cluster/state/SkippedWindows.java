@@ -1,5 +1,6 @@
 package io.waveline.cluster.state;
 
+import java.util.stream.Stream;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
@@ -62,12 +63,22 @@ public final class SkippedWindows implements SnapshotPart {
   }
 
   /** Returns whether the window is in the run after a span that was skipped for overload. */
-  public boolean isInOverloadRun(long windowStartMs) {
+  private boolean isInOverloadRun(long windowStartMs) {
     Decision latest = getLatestDecision();
     return latest != null
         && latest.getReason() == SkipReason.OVERLOAD
         && windowStartMs >= latest.span().endMs()
         && windowStartMs < getRunEndMs();
+  }
+
+  /** Returns the same for the first of consecutive published windows, whose decision may be gone. */
+  public static boolean isInOverloadRun(Stream<WindowLine> latestFirst) {
+    List<WindowLine> lines = latestFirst.limit(RUN_WINDOW_COUNT + 1).toList();
+    return lines.getFirst().skipped() == null
+        && lines.stream()
+            .filter(line -> line.skipped() != null)
+            .limit(1)
+            .anyMatch(line -> line.skipped() == SkipReason.OVERLOAD);
   }
 
   /** Returns whether the window is skipped, or directly follows a run during overload. */

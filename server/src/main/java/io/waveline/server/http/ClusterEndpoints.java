@@ -1,5 +1,6 @@
 package io.waveline.server.http;
 
+import io.waveline.server.views.FabricAtTime;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
@@ -56,10 +57,7 @@ final class ClusterEndpoints {
 
   private Monitoring assessMonitoring(Context context) {
     return TimeSelection.findPastWindow(node, context)
-        .map(
-            window ->
-                Monitoring.ofVerdict(
-                    window.loadVerdict(node), window.loadRoutes(node).getTopology().getLinkCount()))
+        .map(window -> FabricAtTime.load(node, window).assessPastMonitoring())
         .orElseGet(() -> ClusterMonitoring.assess(node));
   }
 

@@ -1,5 +1,9 @@
 package io.waveline.server.monitoring;
 
+import io.waveline.common.Windows;
+import java.util.Objects;
+import java.util.stream.Stream;
+import io.waveline.cluster.state.SkippedWindows;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
@@ -54,10 +58,16 @@ public final class ClusterMonitoring {
     if (window == null || !outages.isEmpty()) {
       return CompletableFuture.completedFuture(Monitoring.ofOutage(linkCount, startMs, outages));
     }
-    Map<Integer, String> mutedLinks =
-        topology == null ? Map.of() : findMutedLinks(analyzer.getState(), topology);
+    ClusterState state = analyzer.getState();
+    List<String> mutedLinks =
+        state.getMutedAlarms().stream().map(muted -> muted.alarm().link()).toList();
     boolean isOverloaded =
-        analyzer.getState().getSkippedWindows().isInOverloadRun(window.line().startMs());
+        SkippedWindows.isInOverloadRun(
+            Stream.iterate(
+                    window,
+                    Objects::nonNull,
+                    later -> state.getRecentWindow(later.line().startMs() - Windows.LENGTH_MS))
+                .map(CommittedWindow::line));
     CompletableFuture<Optional<Verdict>> verdict = new CompletableFuture<>();
     analyzer.getHistory().loadVerdict(window, verdict::complete);
     return verdict
@@ -65,7 +75,7 @@ public final class ClusterMonitoring {
         .thenApply(
             loaded ->
                 loaded.isPresent()
-                    ? Monitoring.ofVerdict(loaded.get(), linkCount, mutedLinks)
+                    ? Monitoring.ofVerdict(loaded.get(), linkCount, topology == null ? Map.of() : Monitoring.indexLinks(topology, mutedLinks))
                     : Monitoring.ofOutage(
                         linkCount, startMs, Map.of(GapCause.VERDICT_UNAVAILABLE, List.of())))
         .thenApply(monitoring -> isOverloaded ? monitoring.withOverload() : monitoring);
@@ -94,16 +104,6 @@ public final class ClusterMonitoring {
       outages.put(GapCause.SENDERS, List.of());
     }
     return outages.isEmpty() ? Map.of(GapCause.WINDOWS, List.of()) : outages;
-  }
-
-  private static Map<Integer, String> findMutedLinks(ClusterState state, Topology topology) {
-    Map<Integer, String> idByIndex = new TreeMap<>();
-    state
-        .getMutedAlarms()
-        .forEach(
-            muted -> idByIndex.put(topology.findLink(muted.alarm().link()), muted.alarm().link()));
-    idByIndex.remove(Topology.NONE);
-    return idByIndex;
   }
 
   private static List<String> describeSlowestFeeds(ClusterState state) {

@@ -1,5 +1,8 @@
 package io.waveline.server.monitoring;
 
+import java.util.TreeMap;
+import java.util.Collection;
+import io.waveline.fabric.Topology;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.waveline.window.verdict.DetectableLosses;
 import io.waveline.window.verdict.UnmonitoredLinks;
@@ -73,8 +76,16 @@ public record Monitoring(
     return ofVerdict(verdict, linkCount, Map.of());
   }
 
+  /** Returns the ids of those {@code links} that are in {@code topology}, by index. */
+  public static Map<Integer, String> indexLinks(Topology topology, Collection<String> links) {
+    Map<Integer, String> idByIndex = new TreeMap<>();
+    links.forEach(link -> idByIndex.put(topology.findLink(link), link));
+    idByIndex.remove(Topology.NONE);
+    return idByIndex;
+  }
+
   /** {@code mutedLinks} has link ids by index. */
-  static Monitoring ofVerdict(Verdict verdict, int linkCount, Map<Integer, String> mutedLinks) {
+  public static Monitoring ofVerdict(Verdict verdict, int linkCount, Map<Integer, String> mutedLinks) {
     long startMs = verdict.window().startMs();
     if (verdict.window().skipped() != null) {
       return ofOutage(linkCount, startMs, Map.of(GapCause.SKIPPED_WINDOWS, List.of()));
@@ -134,7 +145,7 @@ public record Monitoring(
   }
 
   /** Returns this assessment for a window between those that an overloaded cluster skips. */
-  Monitoring withOverload() {
+  public Monitoring withOverload() {
     List<Gap> allGaps = new ArrayList<>(gaps);
     allGaps.addFirst(Gap.of(GapCause.SKIPPED_WINDOWS, linkCount, linkCount, List.of()));
     return new Monitoring(

@@ -1,5 +1,9 @@
 package io.waveline.server.views;
 
+import io.waveline.cluster.state.SkippedWindows;
+import io.waveline.server.monitoring.ClusterMonitoring;
+import io.waveline.server.monitoring.Monitoring;
+import java.util.Objects;
 import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
 import io.waveline.window.verdict.Verdict;
@@ -31,6 +35,18 @@ public record FabricAtTime(
   /** Returns the window's verdict, unless only the archive's reduced one is left. */
   public @Nullable Verdict findWholeVerdict() {
     return pastWindow == null || pastWindow.recent() != null ? snapshot.verdict() : null;
+  }
+
+  /** Returns what {@link ClusterMonitoring} said of {@code pastWindow} when it was the latest. */
+  public Monitoring assessPastMonitoring() {
+    Monitoring monitoring =
+        Monitoring.ofVerdict(
+            Objects.requireNonNull(snapshot.verdict()),
+            topology.getLinkCount(),
+            Monitoring.indexLinks(topology, snapshot.listMutedLinks()));
+    return SkippedWindows.isInOverloadRun(snapshot.recentWindows().stream())
+        ? monitoring.withOverload()
+        : monitoring;
   }
 
   /** Returns the device with its state, but without its links. */

@@ -1,5 +1,6 @@
 package io.waveline.server.views;
 
+import java.util.OptionalLong;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class FabricHealth {
   private static final String MUTED_REASON =
       "An operator closed its alarm, and it has not recovered.";
+
+  /** A switch that exports in bursts can pause for this long. */
+  private static final long ACTIVE_TIMEOUT_MS = 10_000;
 
   private static final Health UNMONITORED =
       new Health(State.UNKNOWN, "The link cannot raise an alarm; 'waveline doctor' says why.");
@@ -75,8 +79,7 @@ public final class FabricHealth {
     listFindings(snapshot).forEach(this::addFindings);
     addCongestion(snapshot);
     if (snapshot.verdict() != null) {
-
-      addExporters(snapshot.verdict().exporters());
+      addExporters(snapshot.verdict().exporters(), snapshot);
       addDiagnostics(snapshot.verdict().details().diagnostics());
       listNames(
               snapshot.verdict().details().slowHostLinks(),
@@ -193,6 +196,13 @@ public final class FabricHealth {
     if (snapshot.staleCause() != null) {
       return new Health(State.UNKNOWN, formatStaleReason(snapshot.staleCause()));
     }
+    if (latest.discardsMessages()) {
+      return new Health(
+          State.UNKNOWN,
+          latest.skipped() != null
+              ? "The cluster skipped the latest window, because it could not analyze it in time."
+              : "The analysis of the latest window's records failed.");
+    }
     if (latest.status() == WindowLine.Status.INCOMPLETE || latest.recordCount() == 0) {
       return new Health(State.UNKNOWN, "Too many flow records of the latest window are missing.");
     }
@@ -200,16 +210,19 @@ public final class FabricHealth {
       return new Health(State.UNKNOWN, "The detector is still learning its baseline.");
     }
     Monitoring monitoring = Monitoring.ofVerdict(verdict, topology.getLinkCount());
+    OptionalLong observedMs = snapshot.findTimeSinceDiscardMs();
+    String period =
+        observedMs.isPresent() ? "last " + observedMs.getAsLong() / 1000 + " s" : "last minute";
     if (monitoring.status() != Monitoring.Status.OK) {
       return new Health(
-          State.UNKNOWN, "No finding in the last minute, but " + monitoring.formatSummary() + ".");
+          State.UNKNOWN, "No finding in the " + period + ", but " + monitoring.formatSummary() + ".");
     }
     ExporterReport exporters = verdict.exporters();
     if (exporters.silentCount()
         > exporters.lossy().stream().filter(exporter -> exporter.silentMs() > 0).count()) {
       return new Health(
           State.UNKNOWN,
-          "No finding in the last minute, but the verdict does not list all of the "
+          "No finding in the " + period + ", but the verdict does not list all of the "
               + exporters.silentCount()
               + " silent switches.");
     }
@@ -232,7 +245,7 @@ public final class FabricHealth {
     return new Health(
         State.HEALTHY,
         "No open alarm or advisory, and no finding in the %s."
-            .formatted(isTruncated ? "latest window" : "last minute"));
+            .formatted(isTruncated ? "latest window" : period));
   }
 
   private static List<Findings> listFindings(FabricSnapshot snapshot) {
@@ -258,14 +271,7 @@ public final class FabricHealth {
   }
 
   private void addMutedLinks(FabricSnapshot snapshot) {
-    snapshot.mutedAlarms().forEach(muted -> mutedLinks.add(muted.alarm().link()));
-    if (snapshot.verdict() != null) {
-      // An alarm that was closed without a mute duration is known only to the detector.
-      snapshot.verdict().details().links().stream()
-          .filter(link -> link.status() == LinkExplanation.Status.ALARM)
-          .forEach(link -> mutedLinks.add(link.link()));
-      mutedLinks.addAll(snapshot.verdict().window().findings().confirmedAlarms());
-    }
+    mutedLinks.addAll(snapshot.listMutedLinks());
     mutedLinks.forEach(link -> markLink(link, State.SUSPECT, MUTED_REASON));
   }
 
@@ -342,11 +348,24 @@ public final class FabricHealth {
     }
   }
 
-  private void addExporters(ExporterReport report) {
+  private void addExporters(ExporterReport report, FabricSnapshot snapshot) {
+    long observedMs = snapshot.findTimeSinceDiscardMs().orElse(Long.MAX_VALUE);
+    if (observedMs == 0) {
+      return;
+    }
     for (ExporterReport.Exporter exporter : report.lossy()) {
-      if (exporter.device() != null && exporter.silentMs() > 0) {
+      if (exporter.device() == null || exporter.silentMs() == 0) {
+        continue;
+      }
+      if (exporter.silentMs() < observedMs) {
         markSilent(
             exporter.device(), "has sent no flow records for " + exporter.silentMs() / 1000 + " s");
+      } else {
+        markExporter(
+            exporter.device(),
+            observedMs > ACTIVE_TIMEOUT_MS ? State.SILENT : State.UNKNOWN,
+            "has sent no flow records in the %d s since the last window that was not analyzed"
+                .formatted(observedMs / 1000));
       }
     }
     report.neverSeen().forEach(device -> markSilent(device, "has never sent flow records"));
@@ -383,8 +402,12 @@ public final class FabricHealth {
   }
 
   private void markSilent(String device, String predicate) {
+    markExporter(device, State.SILENT, predicate);
+  }
+
+  private void markExporter(String device, State state, String predicate) {
     String reason = "Switch " + device + " " + predicate + ".";
-    markDevice(device, State.SILENT, reason);
+    markDevice(device, state, reason);
     linkHealthByDevice.merge(device, new Health(State.UNKNOWN, reason), Health::selectWorse);
   }
 

@@ -1,5 +1,8 @@
 package io.waveline.server.views;
 
+import io.waveline.window.verdict.LinkExplanation;
+import java.util.HashSet;
+import java.util.OptionalLong;
 import io.waveline.cluster.archive.OpenEventHistory;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.MutedAlarm;
@@ -70,6 +73,29 @@ public record FabricSnapshot(
             window.loadMaintenance(node),
             node.query(analyzer -> listRecentWindows(analyzer.getState(), window.startMs())),
             Set.of()));
+  }
+
+  /** Returns the links whose alarm an operator has closed, and that have not recovered. */
+  Set<String> listMutedLinks() {
+    Set<String> links = new HashSet<>();
+    mutedAlarms.forEach(muted -> links.add(muted.alarm().link()));
+    if (verdict != null) {
+      // A past mute, or one without a duration, is known only as an alarm of the detector.
+      verdict.details().links().stream()
+          .filter(link -> link.status() == LinkExplanation.Status.ALARM)
+          .forEach(link -> links.add(link.link()));
+      links.addAll(verdict.window().findings().confirmedAlarms());
+    }
+    openAlarms.forEach(alarm -> links.remove(alarm.link()));
+    return links;
+  }
+
+  /** Returns the time since the last of the recent windows whose messages were discarded. */
+  OptionalLong findTimeSinceDiscardMs() {
+    return LongStream.range(0, recentWindows.size())
+        .filter(age -> recentWindows.get((int) age).discardsMessages())
+        .map(age -> age * Windows.LENGTH_MS)
+        .findFirst();
   }
 
   private static FabricSnapshot loadDetails(NodeAccess node, Published published) {

@@ -80,7 +80,13 @@ const createExporterNote = (text) => createSection("Exporters", createNote(text)
 /** @type {(window: string) => Promise<Content>} */
 async function loadExporterHealth(window) {
   try {
-    return createExporterHealth(await getJson(`windows/${window}`));
+    /** @type {Verdict} */
+    const verdict = await getJson(`windows/${window}`);
+    return verdict.window.skipped || verdict.window.failure
+      ? createExporterNote(
+          "The exporters' state is unknown, because the records of this window were not analyzed.",
+        )
+      : createExporterHealth(verdict);
   } catch (failure) {
     if (!(failure instanceof ApiError && failure.status === 404)) throw failure;
     return createExporterNote("The exporters' details are kept for an hour.");

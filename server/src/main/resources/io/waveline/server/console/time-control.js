@@ -7,8 +7,9 @@ const form = /** @type {HTMLFormElement} */ (document.getElementById("time"));
 const input = /** @type {HTMLInputElement} */ (form.elements.namedItem("time"));
 const banner = /** @type {HTMLElement} */ (document.getElementById("past"));
 
+const DAY_MS = 86_400_000;
 /** @type {Record<string, number>} */
-const UNIT_MS = { s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000 };
+const UNIT_MS = { s: 1000, m: 60_000, h: 3_600_000, d: DAY_MS };
 const AGE = /^(\d+)\s*(s|sec|seconds?|m|min|minutes?|h|hours?|d|days?)(?: ago)?$/;
 const TIME =
   /^(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d:\d\d(?::\d\d(?:\.\d+)?)?) ?(?:UTC|Z|([+-]\d\d:\d\d))?$/;
@@ -32,8 +33,9 @@ function parseTime(text) {
   // Date.parse moves the days beyond a month's end into the next month.
   if (date !== undefined && new Date(date).getUTCDate() !== Number(date.slice(8)))
     return Number.NaN;
-  const timeMs = Date.parse(`${date ?? formatTime(latestMs).slice(0, 10)}T${clock}${offset}`);
-  return date === undefined && timeMs > getPresentMs() ? timeMs - 86_400_000 : timeMs;
+  const timeMs = Date.parse(`${date ?? "1970-01-01"}T${clock}${offset}`);
+  if (date !== undefined) return timeMs;
+  return timeMs + Math.floor((getPresentMs() - timeMs) / DAY_MS) * DAY_MS;
 }
 
 /** @type {() => string} */

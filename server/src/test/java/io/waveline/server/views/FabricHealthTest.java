@@ -57,6 +57,8 @@ class FabricHealthTest {
           SUSPECT   | HEALTHY   | HEALTHY   | HEALTHY | {window: {findings: {services: [{host: h0}]}}}
           UNKNOWN   | UNKNOWN   | SILENT    | HEALTHY | {exporters: {silent_count: 1, lossy: [{device: s0, silent_ms: 9000}]}}
           UNKNOWN   | UNKNOWN   | SILENT    | HEALTHY | {exporters: {never_seen: [s0]}}
+          UNKNOWN   | UNKNOWN   | UNKNOWN   | UNKNOWN | {window: {skipped: overload}, exporters: {lossy: [{device: s0, silent_ms: 9000}], never_seen: [s1]}}
+          UNKNOWN   | UNKNOWN   | UNKNOWN   | UNKNOWN | {window: {failure: error}, exporters: {lossy: [{device: s0, silent_ms: 9000}]}}
           UNKNOWN   | UNKNOWN   | SILENT    | UNKNOWN | {exporters: {never_seen_count: 2, never_seen: [s0]}}
           UNKNOWN   | UNKNOWN   | UNKNOWN   | UNKNOWN | {exporters: {silent_count: 1}}
           UNKNOWN   | UNKNOWN   | UNKNOWN   | UNKNOWN | {window: {status: incomplete}}
@@ -93,6 +95,27 @@ class FabricHealthTest {
     assertThat(Stream.of("edge0", "edge1"))
         .map(id -> health.getLinkHealth(TOPOLOGY.findLink(id)).state())
         .containsExactly(last, other);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 120000, UNKNOWN, in the 5 s since",
+    "2, 120000, UNKNOWN, in the 10 s since",
+    "3, 120000, SILENT, in the 15 s since",
+    "3, 9000, SILENT, for 9 s"
+  })
+  void countsNoSkippedWindowAsSilence(int analyzedCount, long silentMs, State state, String reason) {
+    String silence =
+        "{exporters: {silent_count: 1, lossy: [{device: s0, silent_ms: %d}]}}".formatted(silentMs);
+    List<String> windows = new ArrayList<>(Collections.nCopies(analyzedCount, silence));
+    windows.add("{window: {skipped: overload}}");
+
+    FabricHealth health = createHealth(List.of(), windows.toArray(String[]::new));
+
+    assertThat(health.getDeviceHealth(TOPOLOGY.findDevice("s0")).state()).isEqualTo(state);
+    assertThat(health.getDeviceHealth(TOPOLOGY.findDevice("s0")).reason()).contains(reason);
+    assertThat(health.getLinkHealth(TOPOLOGY.findLink("edge1")).reason())
+        .endsWith("no finding in the last %d s.".formatted(5 * analyzedCount));
   }
 
   @Test

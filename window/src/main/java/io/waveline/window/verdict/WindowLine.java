@@ -83,6 +83,11 @@ public record WindowLine(
     return withoutCoverage(failure, reason);
   }
 
+  /** Returns whether a cluster counted none of the messages, so that every exporter seems silent. */
+  public boolean discardsMessages() {
+    return failure != null || skipped != null;
+  }
+
   private WindowLine withoutCoverage(@Nullable String newFailure, @Nullable SkipReason newSkipped) {
     return new WindowLine(
         startMs,
