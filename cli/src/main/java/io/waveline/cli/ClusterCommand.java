@@ -44,7 +44,7 @@ final class ClusterCommand {
       throw new InvalidInputException("--timeout-s must be at least 1, got " + timeoutS);
     }
     long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutS);
-    try (ClusterClient client = cluster.openClient(Permission.WRITE)) {
+    try (ClusterClient client = cluster.openClientWithoutRetries(Permission.WRITE)) {
       ClusterStatus status = requestFounding(client, deadlineNs);
       spec.commandLine()
           .getOut()

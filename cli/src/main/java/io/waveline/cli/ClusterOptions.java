@@ -6,11 +6,15 @@ import io.waveline.runtime.Permission;
 import io.waveline.runtime.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of every command that talks to a running cluster. */
 final class ClusterOptions {
+  /** Outlasts the election of a leader. */
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
+
   @Option(
       names = "--cluster",
       defaultValue = "${env:WAVELINE_CLUSTER}",
@@ -31,6 +35,13 @@ final class ClusterOptions {
   }
 
   ClusterClient openClient(Permission requiredPermission) throws IOException {
+    ClusterClient client = openClientWithoutRetries(requiredPermission);
+    client.setRetryTimeout(RETRY_TIMEOUT);
+    return client;
+  }
+
+  /** For commands that report an outage, or that have their own rule for repeating a request. */
+  ClusterClient openClientWithoutRetries(Permission requiredPermission) throws IOException {
     if (cluster == null) {
       throw new InvalidInputException("specify --cluster DIR_OR_URL, or set WAVELINE_CLUSTER");
     }

@@ -90,7 +90,7 @@ final class DoctorCommand implements Callable<Integer> {
   }
 
   private void examineCluster() throws IOException {
-    try (ClusterClient client = cluster.openClient(Permission.READ)) {
+    try (ClusterClient client = cluster.openClientWithoutRetries(Permission.READ)) {
       ClusterStatus status = client.getJson("/api/v1/cluster", ClusterStatus.class);
       diagnosis.checkCluster(status);
       monitoring = status.monitoring();

@@ -107,6 +107,7 @@ abstract class FeedCommand implements Callable<Integer> {
   private void followFeed(ClusterClient client) throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     boolean wasAvailable = true;
+    client.setRetryTimeout(Duration.ZERO);
     while (!out.checkError()) {
       Thread.sleep(POLL_PERIOD);
       try {

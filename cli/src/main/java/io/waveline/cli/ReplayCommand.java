@@ -52,7 +52,7 @@ final class ReplayCommand implements Callable<Integer> {
             new Replay.Options(
                 dataset, speed, ackLog, admissionOptions.getSettings(), threadCount));
     SortedMap<String, Count> counts;
-    try (ClusterClient cluster = clusterOptions.openClient(Permission.WRITE);
+    try (ClusterClient cluster = clusterOptions.openClientWithoutRetries(Permission.WRITE);
         ProgressDisplay progress = new ProgressDisplay("replay")) {
       counts = replay.run(cluster, progress);
     }

@@ -1,11 +1,10 @@
 package io.waveline.cli;
 
-import java.time.Instant;
-import io.waveline.cluster.state.TopologyHistory;
-import io.waveline.common.UnixTimes;
 import io.waveline.cluster.state.ArchivedRoutes;
 import io.waveline.cluster.state.Backup;
+import io.waveline.cluster.state.TopologyHistory;
 import io.waveline.common.InvalidInputException;
+import io.waveline.common.UnixTimes;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.forwarding.HistoryExport;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.AccessMode;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +134,8 @@ final class RoutesCommand {
       @Option(
               names = "--from-ms",
               paramLabel = "TIME",
-              description = "The start, up to 7 days back, which also selects the inventory; default: about an hour ago, with the present inventory.")
+              description =
+                  "The start, up to 7 days back, which also selects the inventory; default: about an hour ago, with the present inventory.")
           @Nullable Long fromMs,
       @Option(
               names = "--to-ms",
@@ -156,16 +157,26 @@ final class RoutesCommand {
               (snapshot, blobs) -> {
                 TopologyHistory topologies = TopologyHistory.decodeSnapshot(snapshot);
                 return fromMs == null
-                    ? new Routing(Backup.loadRoutes(snapshot, blobs), Backup.loadTopology(snapshot, blobs), topologies)
+                    ? new Routing(
+                        Backup.loadRoutes(snapshot, blobs),
+                        Backup.loadTopology(snapshot, blobs),
+                        topologies)
                     : new Routing(
-                        ArchivedRoutes.loadRoutes(snapshot, blobs, fromMs, toMs == null ? Long.MAX_VALUE : toMs),
+                        ArchivedRoutes.loadRoutes(
+                            snapshot, blobs, fromMs, toMs == null ? Long.MAX_VALUE : toMs),
                         topologies.getNearestVersion(fromMs).loadTopology(blobs),
                         topologies);
               });
-      for (long changeMs : routing.topologies().listChangesMs(routing.history().getRetainedFromMs(), routing.history().getWatermarkMs())) {
+      for (long changeMs :
+          routing
+              .topologies()
+              .listChangesMs(
+                  routing.history().getRetainedFromMs(), routing.history().getWatermarkMs())) {
         System.err.printf(
             "warning: the inventory changed at %d (%s), and these routes are for %s; give 'routes export' and 'topology export' the same --from-ms, with no change between it and the period to analyze%n",
-            changeMs, Instant.ofEpochMilli(changeMs), fromMs == null ? "the present one" : "that of --from-ms");
+            changeMs,
+            Instant.ofEpochMilli(changeMs),
+            fromMs == null ? "the present one" : "that of --from-ms");
       }
       RouteFeedWriter writer = new RouteFeedWriter(new FileOutputStream(FileDescriptor.out));
       HistoryExport.writeFeed(routing.history(), routing.topology(), writer);

@@ -54,7 +54,7 @@ final class RoutesSendCommand implements Callable<Integer> {
     if (isRegularFile) {
       RouteFeedReader.validate(file, null);
     }
-    try (ClusterClient client = cluster.openClient(Permission.WRITE);
+    try (ClusterClient client = cluster.openClientWithoutRetries(Permission.WRITE);
         RouteFeedReader reader =
             isStandardInput
                 ? RouteFeedReader.openResumable("standard input", System.in)

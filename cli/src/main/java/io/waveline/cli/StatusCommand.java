@@ -39,7 +39,7 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
-    try (ClusterClient client = cluster.openClient(Permission.READ)) {
+    try (ClusterClient client = cluster.openClientWithoutRetries(Permission.READ)) {
       ClusterStatus status = client.getJson("/api/v1/cluster", ClusterStatus.class);
       if (output.isJson()) {
         out.println(Json.MAPPER.writeValueAsString(status));

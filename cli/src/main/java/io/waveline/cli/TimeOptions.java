@@ -1,7 +1,7 @@
 package io.waveline.cli;
 
-import io.waveline.common.UnixTimes;
 import io.waveline.common.InvalidInputException;
+import io.waveline.common.UnixTimes;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 
@@ -11,7 +11,9 @@ final class TimeOptions {
 
   static long parseTimeMs(String optionName, String text) {
     try {
-      return text.matches("\\d{1,18}") ? UnixTimes.requireMilliseconds(optionName, Long.parseLong(text)) : Instant.parse(text).toEpochMilli();
+      return text.matches("\\d{1,18}")
+          ? UnixTimes.requireMilliseconds(optionName, Long.parseLong(text))
+          : Instant.parse(text).toEpochMilli();
     } catch (DateTimeParseException | ArithmeticException _) {
       throw new InvalidInputException(
           "%s must be Unix milliseconds or a time with its offset, such as 2027-01-07T15:00:00Z, got '%s'"

@@ -1,9 +1,9 @@
 package io.waveline.cli;
 
 import io.waveline.cluster.state.TopologyHistory;
-import io.waveline.common.UnixTimes;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
+import io.waveline.common.UnixTimes;
 import io.waveline.common.Yaml;
 import io.waveline.connectors.ClusterTopology;
 import io.waveline.fabric.Topology;
@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -90,7 +89,8 @@ final class TopologyCommand {
       Topology topology =
           effectiveTime.fromMs == null
               ? fetchNextTopology(client)
-              : fetchTopology(client, UnixTimes.requireMilliseconds("--from-ms", effectiveTime.fromMs));
+              : fetchTopology(
+                  client, UnixTimes.requireMilliseconds("--from-ms", effectiveTime.fromMs));
       topology.writeCsv(Files.createDirectories(directory));
     }
   }

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +59,7 @@ public final class ClusterClient implements AutoCloseable {
   private static final class Failures {
     private String lastFailure = "";
     private boolean anyNodeRunning;
+    private boolean anyNodeUnready;
 
     void addError(String baseUrl, IOException failure) {
       // A running node's explanation says more than another node's refused connection.
@@ -69,6 +71,7 @@ public final class ClusterClient implements AutoCloseable {
 
     void addUnreadyNode(String baseUrl, HttpResponse<byte[]> response) {
       anyNodeRunning = true;
+      anyNodeUnready = true;
       lastFailure = baseUrl + ": " + describeError(response);
     }
 
@@ -89,7 +92,7 @@ public final class ClusterClient implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(150);
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration DISCOVERY_RETRY_DELAY = Duration.ofMillis(250);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final long PREFERRED_NODE_TIMEOUT_MS = 500;
   private static final int MAX_DISCOVERY_FAILURE_COUNT = 80;
   private static final int SERVICE_UNAVAILABLE = 503;
@@ -103,6 +106,7 @@ public final class ClusterClient implements AutoCloseable {
   private final @Nullable Credentials credentials;
   private final HttpClient http;
   private volatile String preferredUrl;
+  private volatile Duration retryTimeout = Duration.ZERO;
 
   private ClusterClient(List<String> baseUrls, @Nullable Credentials credentials) {
     this.baseUrls = baseUrls;
@@ -137,6 +141,14 @@ public final class ClusterClient implements AutoCloseable {
       }
     }
     return new ClusterClient(urls.stream().map(ClusterClient::parseBaseUrl).toList(), credentials);
+  }
+
+  /**
+   * If no node can answer a request and one has answered 503, as during an election, the request is
+   * repeated for {@code timeout} after that first round. By default, each node is asked once.
+   */
+  public void setRetryTimeout(Duration timeout) {
+    retryTimeout = timeout;
   }
 
   public List<String> getBaseUrls() {
@@ -199,6 +211,18 @@ public final class ClusterClient implements AutoCloseable {
 
   private byte[] send(String path, HttpRequest.Builder template) throws IOException {
     Failures failures = new Failures();
+    Optional<byte[]> body = sendToAnyNode(path, template, failures);
+    long deadlineNs = System.nanoTime() + retryTimeout.toNanos();
+    while (body.isEmpty() && failures.anyNodeUnready && System.nanoTime() - deadlineNs < 0) {
+      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      body = sendToAnyNode(path, template, failures);
+    }
+    return body.orElseThrow(failures::createException);
+  }
+
+  /** Asks each node at most once, and returns empty if none can answer. */
+  private Optional<byte[]> sendToAnyNode(
+      String path, HttpRequest.Builder template, Failures failures) throws IOException {
     // Nodes that fail together, as in one site, tend to be listed together.
     List<String> remainingUrls = new ArrayList<>(baseUrls);
     Collections.shuffle(remainingUrls);
@@ -219,11 +243,11 @@ public final class ClusterClient implements AutoCloseable {
       }
       if (response.statusCode() != SERVICE_UNAVAILABLE) {
         preferredUrl = baseUrl;
-        return requireSuccess(baseUrl, response);
+        return Optional.of(requireSuccess(baseUrl, response));
       }
       failures.addUnreadyNode(baseUrl, response);
     }
-    throw failures.createException();
+    return Optional.empty();
   }
 
   /**
@@ -313,7 +337,7 @@ public final class ClusterClient implements AutoCloseable {
         if (failureCount % MAX_DISCOVERY_FAILURE_COUNT == 8) {
           LOGGER.warn("{}; retrying", failure.getMessage());
         }
-        LockSupport.parkNanos(DISCOVERY_RETRY_DELAY.toNanos());
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
       }
     }
   }
