@@ -1,8 +1,8 @@
 package io.waveline.server;
 
-import io.waveline.cluster.state.ArchivePage.StoredTopology;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.archive.ArchiveReader;
+import io.waveline.cluster.state.ArchivePage.StoredTopology;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.cluster.state.FenceLimiter;

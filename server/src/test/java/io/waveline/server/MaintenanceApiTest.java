@@ -93,6 +93,19 @@ class MaintenanceApiTest {
   }
 
   @Test
+  void countsADurationFromAStartInThePast() throws Exception {
+    String request = "{'link':'core1','reason':'r','start_ms':%d,'duration_ms':60000}";
+
+    assertThat(postRequest(request.formatted(NEXT_WINDOW_MS - 60_000)).statusCode()).isEqualTo(409);
+    assertThat(postRequest(request.formatted(NEXT_WINDOW_MS / 1000)).body()).contains("in seconds");
+    assertThat(
+            parseBody(postRequest(request.formatted(NEXT_WINDOW_MS - 20_000)))
+                .path("end_ms")
+                .asLong())
+        .isEqualTo(NEXT_WINDOW_MS + 40_000);
+  }
+
+  @Test
   void cancelsAScheduledMaintenance() throws Exception {
     JsonNode period =
         parseBody(

@@ -92,13 +92,16 @@ class PastStateTest {
     String topology = cluster.get("/api/v1/topology/content").body();
     String settings = cluster.get("/api/v1/settings").body();
     String change = "/api/v1/settings?revision=1&from_ms=" + getStartMs(0);
-    assertThat(cluster.send("PUT", change, "{\"routing_lookback_ms\":123000}").body()).contains("123000");
+    assertThat(cluster.send("PUT", change, "{\"routing_lookback_ms\":123000}").body())
+        .contains("123000");
     cluster.putTopology(TestCluster.DEVICES, TestCluster.LINKS.replace("core1", "renamed"), 0);
 
     assertThat(cluster.get("/api/v1/settings?from_ms=" + getStartMs(4)).body()).isEqualTo(settings);
     assertThat(cluster.get("/api/v1/settings?from_ms=" + getStartMs(5)).body()).contains("123000");
-    assertThat(cluster.get("/api/v1/topology/content?from_ms=" + getStartMs(4)).body()).isEqualTo(topology);
-    assertThat(cluster.get("/api/v1/topology/content?from_ms=" + getStartMs(5)).body()).isNotEqualTo(topology);
+    assertThat(cluster.get("/api/v1/topology/content?from_ms=" + getStartMs(4)).body())
+        .isEqualTo(topology);
+    assertThat(cluster.get("/api/v1/topology/content?from_ms=" + getStartMs(5)).body())
+        .isNotEqualTo(topology);
   }
 
   @Test

@@ -1,14 +1,14 @@
 package io.waveline.server;
 
-import io.waveline.cluster.state.SkippedWindows;
-import io.waveline.protocol.SkippedSpan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.EncodedTopology;
+import io.waveline.cluster.state.SkippedWindows;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
+import io.waveline.protocol.SkippedSpan;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.Details;
 import io.waveline.window.verdict.Diagnostics;
@@ -122,7 +122,11 @@ final class TwoPodCluster implements AutoCloseable {
     var span = new SkippedSpan(getStartMs(window), getStartMs(window + 1));
     var decision = new SkippedWindows.Decision(span, 2 * Windows.LENGTH_MS);
     NodeAccess node = nodes.getNode(0);
-    TestCluster.waitUntil(() -> node.commit(new Command.SkipWindows(node.query(analyzer -> analyzer.getState().getAttempt()), decision)));
+    TestCluster.waitUntil(
+        () ->
+            node.commit(
+                new Command.SkipWindows(
+                    node.query(analyzer -> analyzer.getState().getAttempt()), decision)));
     publishWindow(window);
   }
 

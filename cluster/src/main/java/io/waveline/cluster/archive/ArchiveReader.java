@@ -1,7 +1,5 @@
 package io.waveline.cluster.archive;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import io.waveline.cluster.state.ArchivePage;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
@@ -11,6 +9,8 @@ import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.window.Maintenance;
 import io.waveline.window.verdict.Verdict;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;

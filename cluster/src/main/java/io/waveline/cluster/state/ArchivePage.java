@@ -1,11 +1,11 @@
 package io.waveline.cluster.state;
 
-import java.io.IOException;
-import io.waveline.fabric.Topology;
-import io.waveline.common.Compression;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
+import io.waveline.fabric.Topology;
+import java.io.IOException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.waveline.cluster.state;
 
-import io.waveline.fabric.Topology;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
+import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.HistorySlice;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import java.io.IOException;
@@ -17,7 +17,8 @@ public final class ArchivedRoutes {
 
   /**
    * Returns the routes from {@code fromMs} to {@code toMs} of the switches that the topology had at
-   * {@code fromMs}, or only up to the routing watermark if that is earlier. They are unknown where the cluster has none.
+   * {@code fromMs}, or only up to the routing watermark if that is earlier. They are unknown where
+   * the cluster has none.
    */
   public static RoutingHistory loadRoutes(
       byte[] snapshot, Backup.BlobSource blobs, long fromMs, long toMs) throws IOException {
@@ -28,7 +29,8 @@ public final class ArchivedRoutes {
           "the cluster has no routes from %d to %d ms; its routing watermark is %d"
               .formatted(fromMs, toMs, latest.getWatermarkMs()));
     }
-    Topology topology = TopologyHistory.decodeSnapshot(snapshot).getNearestVersion(fromMs).loadTopology(blobs);
+    Topology topology =
+        TopologyHistory.decodeSnapshot(snapshot).getNearestVersion(fromMs).loadTopology(blobs);
     HistorySlice slice = new HistorySlice(topology, fromMs, endMs);
     long coveredMs = fromMs;
     for (Map.Entry<Long, ContentHash> part :

@@ -1,6 +1,5 @@
 package io.waveline.cluster.state;
 
-import java.util.stream.Stream;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The logged {@link Command.SkipWindows} decisions. A decision precedes its windows' commits. */
@@ -71,7 +71,9 @@ public final class SkippedWindows implements SnapshotPart {
         && windowStartMs < getRunEndMs();
   }
 
-  /** Returns the same for the first of consecutive published windows, whose decision may be gone. */
+  /**
+   * Returns the same for the first of consecutive published windows, whose decision may be gone.
+   */
   public static boolean isInOverloadRun(Stream<WindowLine> latestFirst) {
     List<WindowLine> lines = latestFirst.limit(RUN_WINDOW_COUNT + 1).toList();
     return lines.getFirst().skipped() == null

@@ -41,7 +41,9 @@ public final class TopologyHistory {
         .orElseGet(() -> Objects.requireNonNull(listVersions().ceilingEntry(timeMs)).getValue());
   }
 
-  /** Returns the times after {@code fromMs} and up to {@code toMs} at which the topology changed. */
+  /**
+   * Returns the times after {@code fromMs} and up to {@code toMs} at which the topology changed.
+   */
   public List<Long> listChangesMs(long fromMs, long toMs) {
     NavigableMap<Long, StoredTopology> versions = listVersions();
     return versions.entrySet().stream()

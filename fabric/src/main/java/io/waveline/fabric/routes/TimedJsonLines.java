@@ -1,7 +1,7 @@
 package io.waveline.fabric.routes;
 
-import io.waveline.common.UnixTimes;
 import io.waveline.common.InvalidInputException;
+import io.waveline.common.UnixTimes;
 import java.io.CharConversionException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,7 +28,6 @@ final class TimedJsonLines implements Closeable {
 
   /** The year 9999. A larger value is a time in microseconds or nanoseconds. */
   private static final long MAX_TIME_MS = 253_402_300_799_999L;
-
 
   /** The end of a parser message that names one of its features. */
   private static final Pattern PARSER_ADVICE =

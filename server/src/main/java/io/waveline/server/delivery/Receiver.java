@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,17 +63,25 @@ public final class Receiver {
       HttpRequest.Builder template =
           HttpRequest.newBuilder(getTargetUrl(config)).header("Content-Type", "application/json");
       if (config.authorizationFile() != null) {
-        Path file = settings.resolvePath(config.authorizationFile());
-        try {
-          template.header("Authorization", Files.readString(file).strip());
-        } catch (IllegalArgumentException invalidHeader) {
-          throw new InvalidInputException(
-              file.toString(), 1, "expected one line, such as 'Bearer TOKEN'");
-        }
+        template.header(
+            "Authorization", readAuthorization(settings.resolvePath(config.authorizationFile())));
       }
       receivers.add(new Receiver(config, template, nodeUrl));
     }
     return receivers;
+  }
+
+  /** The error does not quote the content, which is a secret. */
+  static String readAuthorization(Path file) throws IOException {
+    String value =
+        new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+            .replaceFirst("^\uFEFF", "")
+            .strip();
+    if (!value.matches("[\\t\\x20-\\x7E\\x80-\\xFF]+")) {
+      throw new InvalidInputException(
+          file.toString(), 1, "expected one line in UTF-8, such as 'Bearer TOKEN'");
+    }
+    return value;
   }
 
   String getName() {

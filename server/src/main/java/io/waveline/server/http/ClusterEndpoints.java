@@ -1,6 +1,5 @@
 package io.waveline.server.http;
 
-import io.waveline.server.views.FabricAtTime;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
@@ -12,6 +11,7 @@ import io.waveline.server.UnavailableException;
 import io.waveline.server.config.MemberConfig;
 import io.waveline.server.monitoring.ClusterMonitoring;
 import io.waveline.server.monitoring.Monitoring;
+import io.waveline.server.views.FabricAtTime;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

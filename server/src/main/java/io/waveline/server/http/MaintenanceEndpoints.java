@@ -10,6 +10,7 @@ import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.MaintenanceLog;
 import io.waveline.common.InvalidInputException;
+import io.waveline.common.UnixTimes;
 import io.waveline.common.Windows;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.PublicationTracker;
@@ -67,7 +68,7 @@ public final class MaintenanceEndpoints {
     if (!period.getTarget().existsIn(LinkEndpoints.loadCurrentTopology(node))) {
       throw new NotFoundResponse("the topology has no " + period.getTarget());
     }
-    // A duration counts from the end of the wait.
+    // Without a start, a duration counts from the end of the wait.
     Maintenance admitted = parseRequest(fields);
     if (!node.commit(new Command.StartMaintenance(admitted))) {
       throw new ConflictResponse(
@@ -95,10 +96,13 @@ public final class MaintenanceEndpoints {
     if (durationMs.isPresent() == fields.findMilliseconds("end_ms").isPresent()) {
       throw new InvalidInputException("expected exactly one of end_ms and duration_ms");
     }
-    long startMs = fields.findMilliseconds("start_ms").orElse(0L);
+    long startMs =
+        UnixTimes.requireMilliseconds("start_ms", fields.findMilliseconds("start_ms").orElse(0L));
     long fromMs = Math.max(startMs, node.query(analyzer -> getPresentMs(analyzer.getState())));
     long endMs =
-        durationMs.isPresent() ? fromMs + durationMs.get() : fields.requireMilliseconds("end_ms");
+        durationMs.isPresent()
+            ? (startMs == 0 ? fromMs : startMs) + durationMs.get()
+            : fields.requireMilliseconds("end_ms");
     if (endMs - fromMs > MAX_DURATION.toMillis() || durationMs.orElse(1L) == 0) {
       throw new InvalidInputException(
           "a maintenance must last between 1 ms and %d days, got %d ms"

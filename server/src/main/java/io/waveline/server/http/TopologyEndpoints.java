@@ -1,29 +1,29 @@
 package io.waveline.server.http;
 
-import io.waveline.cluster.state.ArchivePage.StoredTopology;
-import io.waveline.cluster.state.TopologyHistory;
-import io.javalin.http.NotFoundResponse;
-import java.time.Instant;
-import io.waveline.common.UnixTimes;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
+import io.javalin.http.NotFoundResponse;
 import io.javalin.http.UploadedFile;
+import io.waveline.cluster.state.ArchivePage.StoredTopology;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.cluster.state.Renames;
+import io.waveline.cluster.state.TopologyHistory;
 import io.waveline.cluster.state.UploadBudget;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
+import io.waveline.common.UnixTimes;
 import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
 import io.waveline.window.AnalysisSettings;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -178,7 +178,8 @@ public final class TopologyEndpoints {
 
   private void sendSettings(Context context) {
     long fromMs = getFromMs(context);
-    Responses.sendJson(context, node.query(analyzer -> requireSettings(analyzer.getState(), fromMs)));
+    Responses.sendJson(
+        context, node.query(analyzer -> requireSettings(analyzer.getState(), fromMs)));
   }
 
   private static AnalysisSettings requireSettings(ClusterState state, long fromMs) {
@@ -234,6 +235,8 @@ public final class TopologyEndpoints {
   }
 
   private static long getFromMs(Context context) {
-    return UnixTimes.requireMilliseconds("from_ms", Requests.getLong(context, "from_ms", Command.NEXT_WINDOW, 0, Requests.MAX_TIME_MS));
+    return UnixTimes.requireMilliseconds(
+        "from_ms",
+        Requests.getLong(context, "from_ms", Command.NEXT_WINDOW, 0, Requests.MAX_TIME_MS));
   }
 }

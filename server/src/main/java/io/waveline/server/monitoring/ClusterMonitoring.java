@@ -1,13 +1,11 @@
 package io.waveline.server.monitoring;
 
-import io.waveline.common.Windows;
-import java.util.Objects;
-import java.util.stream.Stream;
-import io.waveline.cluster.state.SkippedWindows;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.RouteLog;
+import io.waveline.cluster.state.SkippedWindows;
+import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.PublicationTracker;
@@ -16,10 +14,11 @@ import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Combines the progress of the cluster with its latest verdict, which counts only while it is
@@ -75,7 +74,10 @@ public final class ClusterMonitoring {
         .thenApply(
             loaded ->
                 loaded.isPresent()
-                    ? Monitoring.ofVerdict(loaded.get(), linkCount, topology == null ? Map.of() : Monitoring.indexLinks(topology, mutedLinks))
+                    ? Monitoring.ofVerdict(
+                        loaded.get(),
+                        linkCount,
+                        topology == null ? Map.of() : Monitoring.indexLinks(topology, mutedLinks))
                     : Monitoring.ofOutage(
                         linkCount, startMs, Map.of(GapCause.VERDICT_UNAVAILABLE, List.of())))
         .thenApply(monitoring -> isOverloaded ? monitoring.withOverload() : monitoring);

@@ -1,19 +1,19 @@
 package io.waveline.server.monitoring;
 
-import java.util.TreeMap;
-import java.util.Collection;
-import io.waveline.fabric.Topology;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.DetectableLosses;
 import io.waveline.window.verdict.UnmonitoredLinks;
 import io.waveline.window.verdict.Verdict;
 import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +85,8 @@ public record Monitoring(
   }
 
   /** {@code mutedLinks} has link ids by index. */
-  public static Monitoring ofVerdict(Verdict verdict, int linkCount, Map<Integer, String> mutedLinks) {
+  public static Monitoring ofVerdict(
+      Verdict verdict, int linkCount, Map<Integer, String> mutedLinks) {
     long startMs = verdict.window().startMs();
     if (verdict.window().skipped() != null) {
       return ofOutage(linkCount, startMs, Map.of(GapCause.SKIPPED_WINDOWS, List.of()));

@@ -1,12 +1,12 @@
 package io.waveline.server.views;
 
 import io.waveline.cluster.state.SkippedWindows;
-import io.waveline.server.monitoring.ClusterMonitoring;
-import io.waveline.server.monitoring.Monitoring;
-import java.util.Objects;
 import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
+import io.waveline.server.monitoring.ClusterMonitoring;
+import io.waveline.server.monitoring.Monitoring;
 import io.waveline.window.verdict.Verdict;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.waveline.server.views;
 
-import java.util.OptionalLong;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
@@ -25,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -215,14 +215,17 @@ public final class FabricHealth {
         observedMs.isPresent() ? "last " + observedMs.getAsLong() / 1000 + " s" : "last minute";
     if (monitoring.status() != Monitoring.Status.OK) {
       return new Health(
-          State.UNKNOWN, "No finding in the " + period + ", but " + monitoring.formatSummary() + ".");
+          State.UNKNOWN,
+          "No finding in the " + period + ", but " + monitoring.formatSummary() + ".");
     }
     ExporterReport exporters = verdict.exporters();
     if (exporters.silentCount()
         > exporters.lossy().stream().filter(exporter -> exporter.silentMs() > 0).count()) {
       return new Health(
           State.UNKNOWN,
-          "No finding in the " + period + ", but the verdict does not list all of the "
+          "No finding in the "
+              + period
+              + ", but the verdict does not list all of the "
               + exporters.silentCount()
               + " silent switches.");
     }

@@ -1,8 +1,5 @@
 package io.waveline.server.views;
 
-import io.waveline.window.verdict.LinkExplanation;
-import java.util.HashSet;
-import java.util.OptionalLong;
 import io.waveline.cluster.archive.OpenEventHistory;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.MutedAlarm;
@@ -16,10 +13,13 @@ import io.waveline.window.Maintenance;
 import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
 import io.waveline.window.verdict.Findings;
+import io.waveline.window.verdict.LinkExplanation;
 import io.waveline.window.verdict.Verdict;
 import io.waveline.window.verdict.WindowLine;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

@@ -104,7 +104,8 @@ class FabricHealthTest {
     "3, 120000, SILENT, in the 15 s since",
     "3, 9000, SILENT, for 9 s"
   })
-  void countsNoSkippedWindowAsSilence(int analyzedCount, long silentMs, State state, String reason) {
+  void countsNoSkippedWindowAsSilence(
+      int analyzedCount, long silentMs, State state, String reason) {
     String silence =
         "{exporters: {silent_count: 1, lossy: [{device: s0, silent_ms: %d}]}}".formatted(silentMs);
     List<String> windows = new ArrayList<>(Collections.nCopies(analyzedCount, silence));

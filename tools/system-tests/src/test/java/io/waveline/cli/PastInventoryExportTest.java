@@ -22,7 +22,18 @@ class PastInventoryExportTest {
   @Test
   void exportsOfAPastPeriodKeepALinkThatWasRemovedSince() throws Exception {
     Path dataset = directory.resolve("dataset");
-    runCommand(0, "simulate", "demo", "--seed", 1, "--duration", 15, "--set", "events=[]", "--output", dataset);
+    runCommand(
+        0,
+        "simulate",
+        "demo",
+        "--seed",
+        1,
+        "--duration",
+        15,
+        "--set",
+        "events=[]",
+        "--output",
+        dataset);
     Topology original = Topology.load(dataset);
     try (TemporaryCluster cluster = new TemporaryCluster()) {
       Path clusterDirectory = cluster.start(1, dataset);
@@ -38,7 +49,8 @@ class PastInventoryExportTest {
       runCommand(0, "topology", "load", dataset, "--cluster", clusterDirectory);
 
       Path output = directory.resolve("exported");
-      runCommand(0, "topology", "export", output, "--from-ms", pastMs, "--cluster", clusterDirectory);
+      runCommand(
+          0, "topology", "export", output, "--from-ms", pastMs, "--cluster", clusterDirectory);
       assertThat(Topology.load(output).getContentHash()).isEqualTo(original.getContentHash());
       assertThat(exportRoutes(clusterDirectory, pastMs)).isEqualTo(routes);
       assertThat(directory.resolve("errors")).content().contains("the inventory changed at");
@@ -62,7 +74,15 @@ class PastInventoryExportTest {
   private String exportRoutes(Path clusterDirectory, long fromMs) throws Exception {
     Path output = directory.resolve("routes.jsonl");
     Process process =
-        Commands.prepareJvm(List.of(), Waveline.class, "routes", "export", "--from-ms", Long.toString(fromMs), "--cluster", clusterDirectory.toString())
+        Commands.prepareJvm(
+                List.of(),
+                Waveline.class,
+                "routes",
+                "export",
+                "--from-ms",
+                Long.toString(fromMs),
+                "--cluster",
+                clusterDirectory.toString())
             .redirectOutput(output.toFile())
             .redirectError(directory.resolve("errors").toFile())
             .start();

@@ -83,7 +83,9 @@ public record WindowLine(
     return withoutCoverage(failure, reason);
   }
 
-  /** Returns whether a cluster counted none of the messages, so that every exporter seems silent. */
+  /**
+   * Returns whether a cluster counted none of the messages, so that every exporter seems silent.
+   */
   public boolean discardsMessages() {
     return failure != null || skipped != null;
   }
