@@ -10,4 +10,4 @@
 
 Once some exporters resumed, the silence of the others lacked the idle windows again. Each source now keeps that time in the checkpoint, apart from the idle time that drives the estimate of coverage and the timeout of silent exporters. It costs about one byte for each source.
 
-**Test.** `ReportedStateTest.countsSilenceThroughIdleWindowsAndGaps` and `ConsoleStatementsTest.statesNoCountOfSparseLinksForAWindowWithoutRecords`. `ReportedStateTest.countsIdleWindowsInTheSilenceOfAnExporterThatDoesNotResume` checks the resumed export.
+**Test.** `ReportedStateTest.countsSilenceThroughIdleWindowsAndGaps` and `ConsoleStatementsTest.statesNoCountOfSparseLinksForAWindowWithoutRecords`. `ReportedStateTest.countsIdleWindowsInTheSilenceOfAnExporterThatDoesNotResume` checks the resumed export, and `ConsoleStatementsTest.countsAGapInTheSilenceOfAnExporter` the page.

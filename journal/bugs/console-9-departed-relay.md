@@ -8,4 +8,4 @@
 
 **Fix.** Health shows the senders that windows wait for and the node's connections separately. While nothing is published, a node without a sender's connection reports the gap `senders`. A node that alone is cut off from the relays then reports it too.
 
-**Test.** `SenderMonitoringTest.reportsNoSenderAfterTheLastHasDisconnected`.
+**Test.** `SenderMonitoringTest.reportsNoSenderAfterTheLastHasDisconnected`, and in a browser `SenderMonitoringTest.consoleCountsNoConnectionAfterTheLastSenderHasDisconnected`.

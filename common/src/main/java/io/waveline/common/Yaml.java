@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -82,6 +83,7 @@ public final class Yaml {
       }
       return value;
     } catch (JacksonException failure) {
+      requireNoKeyWithNoBreakSpace(source, content);
       JsonPointer path = JsonPointer.empty();
       for (JacksonException.Reference step : failure.getPath()) {
         path =
@@ -91,6 +93,17 @@ public final class Yaml {
       }
       throw new InvalidInputException(
           source, findLineNumber(content, path), formatKey(path) + describeFailure(failure));
+    }
+  }
+
+  /** Such a line is read as text, so the failure is reported for another line or its parent. */
+  private static void requireNoKeyWithNoBreakSpace(String source, byte[] content) {
+    List<String> lines = new String(content, StandardCharsets.UTF_8).lines().toList();
+    for (int index = 0; index < lines.size(); index++) {
+      if (lines.get(index).matches("[ -]*\\w+:\u00A0.*")) {
+        throw new InvalidInputException(
+            source, index + 1, "expected a space after the colon, got a no-break space (U+00A0)");
+      }
     }
   }
 

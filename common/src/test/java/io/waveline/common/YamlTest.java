@@ -72,6 +72,13 @@ class YamlTest {
   }
 
   @Test
+  void namesTheLineOfANoBreakSpaceAfterAKey() {
+    assertThatThrownBy(() -> parse("port:\u00A080\nhost_name: a"))
+        .hasMessageContainingAll("test.yaml:1:", "no-break space");
+    assertThat(parse("port: 80\nhost_name: a:\u00A0b").hostName()).isEqualTo("a:\u00A0b");
+  }
+
+  @Test
   void refusesInvalidUtf8() {
     assertThatThrownBy(() -> Yaml.parse("test.yaml", new byte[] {'#', -1}, Server.class))
         .hasMessageContaining("not valid UTF-8");

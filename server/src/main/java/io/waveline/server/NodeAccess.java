@@ -6,6 +6,7 @@ import io.waveline.cluster.state.ArchivePage.StoredTopology;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.cluster.state.FenceLimiter;
+import io.waveline.cluster.state.TopologyHistory;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.Topology;
 import io.waveline.runtime.EventLoop;
@@ -73,6 +74,11 @@ public final class NodeAccess {
             analyzer
                 .getRouting()
                 .loadTopology(analyzer.getState().getNextWindowStartMs(), callback));
+  }
+
+  /** See {@link TopologyHistory#getNearestVersion}. */
+  public StoredTopology getNearestTopologyVersion(long timeMs) {
+    return query(analyzer -> new TopologyHistory(analyzer.getState()).getNearestVersion(timeMs));
   }
 
   /** Returns an archived, recent or scheduled topology. */

@@ -15,6 +15,7 @@ import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.Details;
 import io.waveline.window.verdict.DetectableLosses;
 import io.waveline.window.verdict.Diagnostics;
+import io.waveline.window.verdict.ExporterReport;
 import io.waveline.window.verdict.Findings;
 import io.waveline.window.verdict.Symptom;
 import java.nio.file.Path;
@@ -250,8 +251,19 @@ class ConsoleStatementsTest {
   }
 
   @Test
+  void countsAGapInTheSilenceOfAnExporter() throws Exception {
+    silenceExporter();
+    cluster.publishWindow(0);
+    cluster.publishGap(1, 7);
+
+    assertThat(openPage("health?time_ms=" + getStartMs(0))).contains("silent for 10 s");
+    assertThat(openPage("health?time_ms=" + getStartMs(6))).contains("silent for 40 s");
+  }
+
+  @Test
   void blamesNoExporterForASkippedWindow() throws Exception {
     cluster.publishWindow(0);
+    silenceExporter();
     cluster.publishSkippedWindow(1);
 
     assertThat(openPage("health?time_ms=" + getStartMs(1)))
@@ -272,6 +284,19 @@ class ConsoleStatementsTest {
           .as(text)
           .endsWith("time_ms=" + getStartMs(0));
     }
+  }
+
+  @Test
+  void namesThePortsThatACongestedLinkHadAtTheSelectedTime() throws Exception {
+    Findings findings =
+        new Findings(List.of(), List.of(new Findings.Congestion("up0", 1)), List.of(), List.of());
+    cluster.nodes.publishWindow(
+        0, new Details(List.of(), 30, 0, cluster.createDetails().diagnostics(), findings, null));
+    cluster.setLinks(TwoPodCluster.LINKS.replace("up0,agg0,1,spine,1", "up0,agg0,777,spine,777"));
+    cluster.publishWindow(1);
+
+    assertThat(openPage("")).contains("777");
+    assertThat(openPage("?time_ms=" + getStartMs(0))).contains("up0").doesNotContain("777");
   }
 
   @Test
@@ -297,6 +322,11 @@ class ConsoleStatementsTest {
     return browser.findElements(By.cssSelector(selector)).stream()
         .map(WebElement::getText)
         .toList();
+  }
+
+  private void silenceExporter() {
+    cluster.nodes.silentExporters =
+        List.of(new ExporterReport.Exporter("10.9.0.1", "tor0", 0, 100, 10_000));
   }
 
   private long getPublishedMs(int window) throws Exception {

@@ -109,4 +109,25 @@ class PastStateTest {
     assertThat(cluster.putTopology(TestCluster.DEVICES, TestCluster.LINKS, 1_799_999_999).body())
         .contains("from_ms 1799999999 is in seconds");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"links?id=edge0&", "alarms/open?describe=true&"})
+  void namesThePortsThatALinkHadInAWindow(String path) throws Exception {
+    String links = TestCluster.LINKS.replace("Ethernet1/7", "Ethernet2/1");
+    cluster.putTopology(TestCluster.DEVICES, links, 0);
+
+    assertThat(cluster.get("/api/v1/" + path + "time_ms=" + getStartMs(2)).body())
+        .contains("Ethernet1/7");
+    assertThat(cluster.get("/api/v1/" + path).body()).contains("Ethernet2/1");
+    assertThat(cluster.get("/api/v1/" + path + "window_ms=" + getStartMs(5)).statusCode())
+        .isEqualTo(404);
+  }
+
+  @Test
+  void tracesAFlowInTheSelectedWindow() throws Exception {
+    String path = "/api/v1/trace?source=h0&destination=h1&source_port=1&destination_port=2";
+
+    assertThat(cluster.get(path + "&window_ms=" + getStartMs(2)).body())
+        .contains("\"time_ms\":" + getStartMs(2));
+  }
 }

@@ -95,6 +95,24 @@ class PathsApiTest {
   }
 
   @Test
+  void followsACableThatGetsAnotherIdBetweenTheOnsetAndTheAlarm() throws Exception {
+    cluster.sendRoutes(4);
+    cluster.publishWindow(0);
+    cluster.publishWindow(1);
+    // No route uses the cable that was down1.
+    cluster.setLinks(
+        TwoPodCluster.LINKS
+            .replace("down1,", "swapped,")
+            .replace("up1,", "down1,")
+            .replace("swapped,", "up1,"));
+    cluster.publishWindow(2, raise("up1").withSymptom(Symptom.LOSS, getStartMs(0)));
+    cluster.publishWindow(3, raise("down1").withSymptom(Symptom.LOSS, getStartMs(1)));
+
+    assertThat(getConclusion(0)).startsWith("no_fault");
+    assertThat(getConclusion(1)).startsWith("fault: Probably: link up1,");
+  }
+
+  @Test
   void callsNoLinkHealthyThatItCannotJudge() throws Exception {
     cluster.sendRoutes(
         20,

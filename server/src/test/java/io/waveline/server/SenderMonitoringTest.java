@@ -62,6 +62,19 @@ class SenderMonitoringTest {
   }
 
   @Test
+  void consoleCountsNoConnectionAfterTheLastSenderHasDisconnected() throws Exception {
+    try (TestBrowser browser = new TestBrowser()) {
+      browser.get("http://127.0.0.1:" + cluster.getHttpPort(0) + "/#/health");
+      browser.waitForText("1 connection from senders");
+
+      sender.close();
+
+      browser.waitForText("0 connections from senders");
+      browser.waitForText("no relay is sending records");
+    }
+  }
+
+  @Test
   void saysThatANewClustersFirstWindowWaitsForRoutes() throws Exception {
     cluster.send(
         "POST",

@@ -90,6 +90,9 @@ public final class TestCluster implements AutoCloseable {
   /** What the following windows show of the open drains. */
   List<DrainObservation> drainObservations = List.of();
 
+  /** The silent exporters of the following windows. */
+  List<ExporterReport.Exporter> silentExporters = List.of();
+
   private final Path configFile;
   private final List<Integer> ports;
   private final Map<Integer, NodeServer> servers = new TreeMap<>();
@@ -272,9 +275,9 @@ public final class TestCluster implements AutoCloseable {
                 new ExporterReport(
                     2,
                     0,
-                    0,
-                    0,
-                    List.of(),
+                    silentExporters.size(),
+                    silentExporters.size(),
+                    silentExporters,
                     0,
                     List.of(),
                     0,

@@ -71,7 +71,7 @@ public record Renames(Map<MaintenanceTarget, String> newNameByTarget) {
         target.scope(), newNameByTarget.getOrDefault(target, target.name()));
   }
 
-  String mapLink(String link) {
+  public String mapLink(String link) {
     return mapName(Scope.LINK, link);
   }
 

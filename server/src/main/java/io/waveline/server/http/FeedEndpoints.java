@@ -3,6 +3,7 @@ package io.waveline.server.http;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.waveline.common.Json;
+import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.views.EventViews;
 import io.waveline.server.views.Feed;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -47,7 +49,7 @@ final class FeedEndpoints {
             cursor,
             node.query(
                 analyzer -> feed.getOffsets(analyzer.getState()).getOffset(skippedCount - 1)));
-    Function<FeedEvent, Object> view = selectView(context);
+    Function<FeedEvent, Object> view = selectView(context, node::loadTopology);
     Responses.<Object>streamLines(
         context,
         Requests.getLong(context, "limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
@@ -89,15 +91,17 @@ final class FeedEndpoints {
     if (timeMs.isPresent() && !Requests.getBoolean(context, "describe")) {
       events = events.stream().map(event -> PastEvents.loadWholeEvent(node, event)).toList();
     }
-    Responses.sendLines(context, events.stream().map(selectView(context)).toList());
+    Function<FeedEvent, Object> view =
+        selectView(context, () -> TimeSelection.loadTopology(node, context));
+    Responses.sendLines(context, events.stream().map(view).toList());
   }
 
-  private Function<FeedEvent, Object> selectView(Context context) {
+  private Function<FeedEvent, Object> selectView(Context context, Supplier<Topology> topology) {
     if (!Requests.getBoolean(context, "describe")
         || !node.query(analyzer -> analyzer.getState().hasTopology())) {
       return event -> event;
     }
-    return new EventViews(node.loadTopology(), context.scheme() + "://" + context.host())
+    return new EventViews(topology.get(), context.scheme() + "://" + context.host())
         ::toDescribedJson;
   }
 }

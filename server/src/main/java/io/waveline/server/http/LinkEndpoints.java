@@ -99,7 +99,7 @@ public final class LinkEndpoints {
   private void searchLinks(Context context) throws IOException {
     List<String> ids = context.queryParams("id");
     if (!ids.isEmpty()) {
-      Topology topology = loadCurrentTopology(node);
+      Topology topology = TimeSelection.loadTopology(node, context);
       Responses.sendLines(
           context,
           ids.stream()

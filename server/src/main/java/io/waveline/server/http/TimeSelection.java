@@ -5,6 +5,7 @@ import io.javalin.http.NotFoundResponse;
 import io.waveline.cluster.state.ArchivePage;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.common.Windows;
+import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.views.EventViews;
 import io.waveline.server.views.FabricAtTime;
@@ -35,6 +36,14 @@ final class TimeSelection {
   static FabricAtTime loadFabric(NodeAccess node, Context context) {
     LinkEndpoints.loadCurrentTopology(node);
     return FabricAtTime.load(node, findPastWindow(node, context).orElse(null));
+  }
+
+  /** Returns the topology of the selected window, or of the next one. */
+  static Topology loadTopology(NodeAccess node, Context context) {
+    Topology current = LinkEndpoints.loadCurrentTopology(node);
+    return findPastWindow(node, context)
+        .map(window -> node.loadTopology(node.getNearestTopologyVersion(window.startMs())))
+        .orElse(current);
   }
 
   /** Returns empty if the request is for the present. */

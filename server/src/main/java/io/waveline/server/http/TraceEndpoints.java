@@ -78,7 +78,7 @@ public final class TraceEndpoints {
   }
 
   private void traceFlow(Context context) {
-    long requestedMs = Requests.getLong(context, "time_ms", LATEST, 0, Requests.MAX_TIME_MS);
+    long requestedMs = TimeSelection.findTimeMs(context).orElse(LATEST);
     TracedRoutes routes = loadRoutes(requestedMs);
     Topology topology = routes.view.getTopology();
     FlowKey key =

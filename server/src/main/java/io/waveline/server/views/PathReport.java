@@ -50,6 +50,7 @@ public record PathReport(
       NodeAccess node, FabricAtTime fabric, HostPaths paths, EventViews views) {
     long timeMs = paths.timeMs();
     Set<String> ids = paths.links().stream().map(PathLink::link).collect(Collectors.toSet());
+    EventLinks eventLinks = new EventLinks(node, fabric.topology());
     List<FeedEvent> events = new ArrayList<>();
     for (Feed feed : List.of(Feed.ALARMS, Feed.ADVISORIES)) {
       events.addAll(
@@ -58,7 +59,7 @@ public record PathReport(
               feed,
               timeMs - NEARBY_SPAN_MS,
               timeMs + NEARBY_SPAN_MS,
-              event -> EventViews.listLinkIds(event).stream().anyMatch(ids::contains)));
+              event -> eventLinks.listLinkIds(event).stream().anyMatch(ids::contains)));
     }
     Finding finding =
         Stream.of(
@@ -69,7 +70,8 @@ public record PathReport(
                     Conclusion.POSSIBLE_FAULT,
                     "Possibly",
                     "had an advisory"),
-                events.stream().flatMap(event -> findLaterEvent(paths, event)),
+                events.stream()
+                    .flatMap(event -> findLaterEvent(paths, event, eventLinks.listLinkIds(event))),
                 findLinks(
                     paths,
                     State.SUSPECT,
@@ -116,7 +118,8 @@ public record PathReport(
   }
 
   /** Evidence takes time, so a link's state can lag behind its impairment. */
-  private static Stream<Finding> findLaterEvent(HostPaths paths, FeedEvent event) {
+  private static Stream<Finding> findLaterEvent(
+      HostPaths paths, FeedEvent event, List<String> linkIds) {
     if (event.type() != AlarmEvent.Type.RAISED
         || event.window().startMs() <= paths.timeMs()
         || EventViews.getOnsetMs(event) > paths.timeMs()) {
@@ -124,7 +127,7 @@ public record PathReport(
     }
     boolean isAlarm = event instanceof AlarmEvent;
     return paths.links().stream()
-        .filter(link -> EventViews.listLinkIds(event).contains(link.link()))
+        .filter(link -> linkIds.contains(link.link()))
         .map(
             link ->
                 new Finding(

@@ -3,6 +3,7 @@ import { createDeviceAnchor, createLinkAnchor, joinContent } from "./elements.js
 import { formatClock, formatPercent } from "./format.js";
 import { describeEnd } from "./links.js";
 import { createPager, createTable, getFirstRowIndex, PAGE_SIZE } from "./tables.js";
+import { addSelectedTime } from "./time.js";
 
 /** Keeps a URL with long link ids within the server's limit. */
 const MAX_IDS_PER_REQUEST = 10;
@@ -82,7 +83,7 @@ async function loadLinks(ids) {
   const responses = [];
   for (let start = 0; start < ids.length; start += MAX_IDS_PER_REQUEST) {
     const parameters = ids.slice(start, start + MAX_IDS_PER_REQUEST).map((id) => ["id", id]);
-    responses.push(getJsonLines(`links?${new URLSearchParams(parameters)}`));
+    responses.push(getJsonLines(addSelectedTime(`links?${new URLSearchParams(parameters)}`)));
   }
   return (await Promise.all(responses)).flat();
 }
