@@ -92,7 +92,12 @@ final class FeedEndpoints {
       events = events.stream().map(event -> PastEvents.loadWholeEvent(node, event)).toList();
     }
     Function<FeedEvent, Object> view =
-        selectView(context, () -> TimeSelection.loadTopology(node, context));
+        selectView(
+            context,
+            () ->
+                timeMs.isEmpty()
+                    ? node.loadTopology()
+                    : node.loadTopology(node.getNearestTopologyVersion(timeMs.getAsLong())));
     Responses.sendLines(context, events.stream().map(view).toList());
   }
 
