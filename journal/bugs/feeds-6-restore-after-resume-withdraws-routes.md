@@ -69,7 +69,8 @@ had them until every member had been seen.
 **Fix.** A restore begins a new history. Unless a live member is older, the leader activates its own version in the snapshot that it
 proposes. No format changes.
 
-**Test.** `RestoreOfEarlierVersionTest`. Two of its three cases failed before.
+**Test.** `RestoreOfEarlierVersionTest`. Two of its three cases failed before. On real processes, a switch that was unknown in a backup of
+release a712c322 had an exact trace after one change. It is now ambiguous until its snapshot.
 
 **Cost.** An analyzer with an older release that is absent during the restore exits with status 2 when it starts, as after any upgrade. A restore on mixed
 releases keeps the old rules until all members are upgraded.
