@@ -10,6 +10,7 @@ import io.waveline.detector.baseline.LearnedWindow;
 import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.baseline.MultihomedHosts;
 import io.waveline.detector.lifecycle.Lifecycle;
+import io.waveline.detector.lifecycle.OpenAlarm;
 import io.waveline.detector.localization.CandidateView;
 import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.WindowEvidence;
@@ -179,6 +180,9 @@ public final class BaselineFreezer {
     }
     // Slow hosts are causes in the first windows, and must not keep their neighbors from learning.
     boolean isCoreCause = !observation.getTopology().isHostLink(evidence.link);
+    if (isCoreCause && lifecycle.keepsBaseline(evidence.link)) {
+      freezeAdjacentLinks(evidence.link);
+    }
     for (WindowEvidence.SlowFlow flow : evidence.getCrossingFlows()) {
       OutlierFlow record = flow.record;
       for (int index = 0;
@@ -191,6 +195,19 @@ public final class BaselineFreezer {
         }
       }
     }
+  }
+
+  /**
+   * Many mild outliers are healthy, so they freeze no link. A named fault may cause no others, and
+   * would seem to recover once the links in series had learned them.
+   */
+  private void freezeAdjacentLinks(int link) {
+    Topology topology = observation.getTopology();
+    IntStream.of(2 * link, 2 * link + 1)
+        .map(topology::getSourceDevice)
+        .flatMap(topology::listLinks)
+        .filter(other -> other != link && observation.baselines().getAge(other) >= MIN_FROZEN_AGE)
+        .forEach(crossedLinks::set);
   }
 
   /**
@@ -285,8 +302,10 @@ public final class BaselineFreezer {
     Candidate candidate = watchlist.getCandidate(evidence.link);
     if (lifecycle.keepsBaseline(candidate.getLink())
         || (candidate.isCause() && observation.isExcluded(candidate.getLink()))) {
-      // The flows of an alarmed link are masked, so peer groups do not learn them anyway.
-      candidate.setChanging(!candidate.hasAlarm());
+      // Peer groups do not learn masked flows anyway, but those of an opaque link are not masked.
+      OpenAlarm alarm = candidate.getAlarm();
+      candidate.setChanging(
+          alarm == null || (candidate.getLocation().isOpaque() && !alarm.isRecovering()));
       frozenLinks.set(candidate.getLink());
       return;
     }
