@@ -12,6 +12,8 @@ Freezing every link that one of its mild outliers crosses was not chosen, becaus
 
 **Result.** None of the 14 recovers in 420 s, and all 14 have an alarm instead of 12. Six links that were repaired recover after 35 to 85 s, against 30 to 90 s before.
 
+**Wrong symptom.** All of those alarms had the symptom `blackhole`, because a stall of 200 ms fits the coarse spans better than a delay does. Without precise durations or unanswered attempts, such a fit is now published as `unknown`. The alarm policy still judges it as blocking.
+
 **Test.** `LastingDelayTest`.
 
 **Cost.** While such a fault is named, the links of its switches learn nothing, as they already did beside a fault with deeper outliers.

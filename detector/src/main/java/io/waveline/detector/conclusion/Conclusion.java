@@ -67,9 +67,11 @@ public record Conclusion(
                 .isEmpty()
             && topology.getRegionIndex(topology.getSourceDevice(2 * link))
                 != topology.getRegionIndex(topology.getTargetDevice(2 * link));
-    return mayBeLoss
-        ? new Conclusion(kind, Symptom.UNKNOWN, onsetMs, device, description, measurement)
-        : this;
+    return mayBeLoss ? withUnknownSymptom() : this;
+  }
+
+  public Conclusion withUnknownSymptom() {
+    return new Conclusion(kind, Symptom.UNKNOWN, onsetMs, device, description, measurement);
   }
 
   public Conclusion withKind(Kind newKind) {

@@ -1,6 +1,7 @@
 package io.waveline.detector.inference;
 
 import io.waveline.detector.attribution.Attribution;
+import io.waveline.detector.attribution.causes.Cause.Category;
 import io.waveline.detector.candidate.Candidate;
 import io.waveline.detector.candidate.CandidateUpdater;
 import io.waveline.detector.candidate.SlowTiers;
@@ -14,6 +15,7 @@ import io.waveline.detector.observation.Observation;
 import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.detector.policy.Decision;
 import io.waveline.detector.policy.NamingRules;
+import io.waveline.window.verdict.Symptom;
 import java.util.Optional;
 
 /**
@@ -51,7 +53,7 @@ record Decider(
             .flatMap(fault -> locateConclusion(assessment, fault))
             .filter(LocatedConclusion::canAlarm);
     if (probableFault.isPresent()) {
-      lifecycle.proposeAdvisory(candidate, probableFault.get());
+      lifecycle.proposeAdvisory(candidate, reviseSymptom(assessment, probableFault.get()));
       return assessment;
     }
     return locateConclusion(assessment, concludeWithOutages(assessment))
@@ -110,8 +112,9 @@ record Decider(
 
   private Assessment publishConclusion(Assessment assessment, LocatedConclusion located) {
     Candidate candidate = assessment.candidate();
+    LocatedConclusion published = reviseSymptom(assessment, located);
     if (located.conclusion().kind() != Conclusion.Kind.LINK_FAULT) {
-      lifecycle.proposeAdvisory(candidate, located);
+      lifecycle.proposeAdvisory(candidate, published);
       return assessment;
     }
     Decision decision =
@@ -121,13 +124,29 @@ record Decider(
     updater.setPolicyState(candidate, decision.state());
     Assessment decided = assessment.withDecision(decision);
     if (!located.canAlarm() || !decision.isAlarm()) {
-      lifecycle.proposeAdvisory(candidate, located.withDescription(decided.describeConclusion()));
+      lifecycle.proposeAdvisory(candidate, published.withDescription(decided.describeConclusion()));
       return decided;
     }
-    OpenAlarm alarm = lifecycle.raiseAlarm(assessment.evidence(), located.conclusion());
+    OpenAlarm alarm = lifecycle.raiseAlarm(assessment.evidence(), published.conclusion());
     assessment.attribution().ifPresent(alarm::setImpairmentIfAbsent);
     updater.explainAlarm(candidate, decided.describeConclusion(), decided.describeAlternatives());
     return decided;
+  }
+
+  /** The policy judges the best fit, but only a symptom that the records show is published. */
+  private static LocatedConclusion reviseSymptom(Assessment assessment, LocatedConclusion located) {
+    boolean isUnresolved =
+        assessment.revision().isEmpty()
+            && located.conclusion().symptom() == Symptom.BLACKHOLE
+            && !assessment.hasObjection(Category.SILENT_HOST)
+            && assessment
+                .attribution()
+                .filter(attribution -> attribution.fault().isUnresolvedBlackhole())
+                .isPresent();
+    return isUnresolved
+        ? new LocatedConclusion(
+            located.conclusion().withUnknownSymptom(), located.location(), located.canAlarm())
+        : located;
   }
 
   /** No later record can show a load that is misstated, or that the counts of links omit. */

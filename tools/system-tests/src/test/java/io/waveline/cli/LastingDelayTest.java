@@ -26,6 +26,11 @@ class LastingDelayTest {
 
     List<String> changes = fabric.analyzeRun(durationS, seed);
 
-    assertThat(changes).contains("alarm L97 raised").noneMatch(change -> change.endsWith("recovered"));
+    assertThat(changes)
+        .contains("alarm L97 raised")
+        .noneMatch(change -> change.endsWith("recovered"));
+    assertThat(directory.resolve("results/alarms.jsonl"))
+        .content()
+        .doesNotContain("blackhole", "no answer");
   }
 }

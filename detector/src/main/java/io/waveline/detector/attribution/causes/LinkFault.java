@@ -103,6 +103,11 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
     return PathImpairments.findSymptom(impairment);
   }
 
+  /** Returns whether a blackhole fits best, but only to coarse durations that a delay gives too. */
+  public boolean isUnresolvedBlackhole() {
+    return getSymptom() == Symptom.BLACKHOLE && !Outage.isDistinct(this);
+  }
+
   /** Lets a mechanism leave a few of the flows slow by an arbitrary factor. */
   static Mechanism addModelError(Mechanism mechanism) {
     return mechanism.withRange(ARBITRARY_SHARE, 0, 0.25);
@@ -210,7 +215,11 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
               .formatted(subject, NumberFormatter.formatNumber(impairment.getValue(DELAY_MS)));
       case REDUCED_RATE -> PathImpairments.describeCeiling(impairment);
       case FLAPPING -> subject + " stall and resume again and again";
-      case BLACKHOLE -> subject + " get no answer";
+      case BLACKHOLE ->
+          subject
+              + (isUnresolvedBlackhole()
+                  ? " are delayed or stall, which their coarse durations do not tell apart"
+                  : " get no answer");
       case UNKNOWN -> "far more flows are slow than usual";
     };
   }
