@@ -10,6 +10,9 @@ Found by a model that tested slow exporters; hidden-load.md has four failed atte
 
 **Still open.** Shorter faults, for which a late alarm would be of little use, and faults on host links.
 
+**A second attempt, which failed.** Holding the evidence from 15 s of slow flows on passes the expected failure, a fault of 20 s. Ten fresh runs with a timeout of 60 s had 40 faults of 20 to 45 s and 140 events of 15 to 50 s on links between switches.
+It named 13 of the faults instead of 8, but gave 11 of the events a `suspected_fault` advisory instead of none: bulk copies, microbursts and starved traffic classes. Neither version raised a false alarm. Two wrong advisories for each late right one are no gain, so it was left out.
+
 **Cost.** An alarm can come after its fault's end. Speed was not measured.
 
-**Test.** `ExporterBehaviorTest.namesAFaultThatIsShorterThanTheActiveTimeout`.
+**Test.** `ExporterBehaviorTest.namesAFaultThatIsShorterThanTheActiveTimeout`. `namesAFaultOfTwentySecondsDespiteALongTimeout` is expected to fail.

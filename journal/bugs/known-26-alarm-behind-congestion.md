@@ -8,4 +8,4 @@
 
 **Test.** `OpenMemoryBugsTest.endsTheAlarmOfARepairedLinkWhoseQueueResemblesTheFault` failed before. `keepsTheAlarmOfAnUnrepairedLinkWhoseQueueResemblesTheFault` is the control.
 
-**Still open.** If congestion delays both directions as the fault did, the alarm stays: see `endsTheAlarmOfARepairedLinkThatBulkFlowsDelayLikeTheFault`. An unrepaired link has the same records, and ending such alarms lost true ones ([rejudge-1](rejudge-1-incast-ends-alarm.md)).
+**Still open.** If congestion delays both directions as the fault did, the alarm stays: see `endsTheAlarmOfARepairedLinkThatBulkFlowsDelayLikeTheFault`. That test applies the same delay to the same flows before and after the repair, so its input is also that of an unrepaired link beside bulk flows in a shallow buffer. No rule can end one alarm and keep the other, and ending such alarms lost true ones ([rejudge-1](rejudge-1-incast-ends-alarm.md)).

@@ -8,4 +8,7 @@ A known limit, which a review of the known issues found to be decidable by the c
 
 **Still open.** Before this fix, 2 ms from the start on a host's cable and on a bundle member, and 5 ms on a spine link, gave almost no outliers in a fabric of 96 hosts, probably because the thresholds and offsets learn those flows. Siblings are compared only by their outliers. A host with one link has no sibling.
 
+**A host's only link is not decidable.** The expected failure and `OpenMemoryBugsTest.reportsASlowHostWithoutAnAlarmForAShortDelayFromTheStart` give the detector the same records: 5 ms in each round trip of one host, from the first window. One demands an alarm for the link, and the other forbids it for a slow network stack.
+Without an earlier baseline, a sibling cable or port counters, nothing else differs, so the host is listed under `slow_hosts`.
+
 **Tests.** `FaultyCablesTest.namesOnlyACableThatDiffersFromItsSiblingFromTheStart`. `OpenMemoryBugsTest.namesAShortDelayOfAHostLinkFromTheStart` is expected to fail.

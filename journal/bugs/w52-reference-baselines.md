@@ -18,6 +18,9 @@ Parallel links drift together, so `ParallelBaselines` compares a core link with 
 
 **Still open.** A ramp is named later than a step. Host links are [audited](host-audits.md). Links between regions are compared with their parallel links too; a longer one keeps the rates that its reference certainly had. A delay that grows to 0.1 ms is named there, and one of 0.06 ms is not, although it is as a step. The following figures are from before the comparison with parallel links. In the two-hour ramps on 96 hosts, three of four faults got an alarm within 30 s as steps of the size reached after 58 minutes, but only after 75 to 77 minutes as ramps. The baseline that measures the departure lags, and in a small fabric the peer groups probably absorb a part of the fault. A limit of 0.4 nats instead of 1.5 named two faults 5 to 6 minutes earlier, one 6 minutes later and one not within the run, and was dropped.
 
+**Between regions, a further attempt failed.** In the ramp to 0.06 ms the baseline is restored, and the score passes the threshold. "Normal variation" then stays possible, because healthy parallel links do not remove the tolerance of 1.25 between regions.
+Removing it there names the ramp. But of seven healthy links that were 0.02 to 0.1 ms longer than their parallel links from the start, one then got an alarm after 24 minutes, against none. Its baseline had been restored to theirs. The change was left out.
+
 **Cost.** The checkpoint has a new section, with 4 bytes for each host and about 90 for each link with an excess. A link whose queue stays full is listed under `congestion` for as long. A slow drift of a healthy host by over a factor of 3 is now attributed like a step, and can get an advisory.
 
 **Test.** `BaselineMemoryTest` and the scenario `long-memory`; `OpenMemoryBugsTest` for what is open.

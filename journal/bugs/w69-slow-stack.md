@@ -11,6 +11,9 @@
 **Cost.** A link that adds such a delay has the same records. In 30 runs of `faults`, 11 of 18 latency faults on host links got an alarm instead of 12, and all that were named still are.
 The fault of 0.55 ms in `fault-with-failing-switch:1177` gets an advisory, so that run is now in `known-failures.txt`.
 
+**The records are the same.** Two simulated runs with one seed differ in one event on a host link: a `latency` fault of 0.27 ms in each direction, or an `offload_regression` of its host with that delay and no ceiling. With millisecond timestamps,
+their captures are identical byte for byte, and 581 of the host's 942 records differ from a run without the event. An alarm for 0.55 ms in a round trip is therefore an alarm for such a host too.
+
 **Still open with finer timestamps.** Applying the doubt there left delays that grew to 0.9 ms in an hour, and to 2 ms in 20 minutes, without an alarm until the tests ended. Limiting it to 0.45 ms did the same to the first.
 `SignaturePolicyTest.raisesNoAlarmForTheDelayOfAHostsStackWithMicrosecondTimestamps` is expected to fail.
 
