@@ -266,6 +266,26 @@ class StaleTemplateTest {
     assertThat(sink.records).hasSize(1);
   }
 
+  /** Over 1,000 numbers are missing before the supposed wrap. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 24, 31, 32})
+  void ipfixRebootJustBelowAPowerOfTwoIsNoWrap(int bitCount) {
+    sendIpfix(0, (1L << bitCount) - 1_400, TEMPLATE, DATA);
+    sendIpfix(30, 0, DATA);
+    assertThat(sink.records).hasSize(1);
+  }
+
+  @Test
+  void wrapInThePauseOfOneTemplateIsNoRestart() {
+    byte[] otherData = buildSet(257, RECORD);
+    sendIpfix(0, (1 << 20) - 100, TEMPLATE, buildIpfixTemplate(257, FIELDS), DATA);
+    for (int step = -99; step < 100; step++) {
+      sendIpfix(5, Math.floorMod(step, 1 << 20), otherData);
+    }
+    sendIpfix(10, 100, DATA);
+    assertThat(sink.records).hasSize(201);
+  }
+
   /** The lost datagram, number 2, has exchanged the addresses of the template. */
   @Test
   @ExpectedFailure(bug = "known-11", message = "records decoded with the former template")

@@ -102,6 +102,10 @@ final class TemplateDecoder {
     hasExporterRestarted =
         sessions.positions.detectRestart(
             streamKey, templateId, sequence, exportTimeMs / 1000, getUptimeMs());
+    if (isFirstAttempt && getUptimeMs() == 0) {
+      sessions.validity.restarts.wraps.recordMessage(
+          streamKey, sequence, length, exportTimeMs / 1000);
+    }
     Session session = stream == null ? findIpfixSession() : findNetflow9Session(stream);
     transaction.begin(sessionKey, session, exportTimeMs, sequence, datagram.captureTimeUs);
     writer.start(
@@ -243,7 +247,7 @@ final class TemplateDecoder {
     long key = TemplateValidity.computeKey(streamKey, template);
     if (isFirstAttempt) {
       sessions.validity.restarts.recordData(
-          key, sequence, dataSet.exportTimeMs / 1000, getUptimeMs());
+          streamKey, key, sequence, dataSet.exportTimeMs / 1000, getUptimeMs());
     }
     State state = sessions.validity.getState(key);
     if (state == State.STALE

@@ -16,7 +16,7 @@ final class TemplateRestarts {
   /** Export times have whole seconds, so a smaller difference shows no pause. */
   private static final int MIN_PAUSE_SECONDS = 2;
 
-  private static final int MIN_COUNTER_RANGE = 1 << 16;
+  final CounterWraps wraps = new CounterWraps();
 
   /** The export second of the latest data in the high half, and its sequence number. */
   private final Long2LongOpenHashMap positions = new Long2LongOpenHashMap();
@@ -39,7 +39,7 @@ final class TemplateRestarts {
   }
 
   /** {@code uptimeMs} is 0 for IPFIX, whose header has none. */
-  void recordData(long key, int sequence, long exportSecond, long uptimeMs) {
+  void recordData(long streamKey, long key, int sequence, long exportSecond, long uptimeMs) {
     if (positions.size() + interleavedKeys.size() >= MAX_ENTRY_COUNT) {
       positions.clear();
       interleavedKeys.clear();
@@ -61,7 +61,10 @@ final class TemplateRestarts {
     }
     long pauseSeconds = exportSecond - (previous >>> Integer.SIZE);
     // An uptime that began in the pause tells a reboot from a wrap.
-    if ((uptimeMs > 0 ? hasFallen(sequence, (int) previous) : isFarBelow(sequence, (int) previous))
+    if (hasFallen(sequence, (int) previous)
+        && (uptimeMs > 0
+            || !CounterWraps.mayBeWrap(sequence, (int) previous)
+            || !wraps.hasWrappedSince(streamKey, previous >>> Integer.SIZE))
         && pauseSeconds >= MIN_PAUSE_SECONDS
         && uptimeMs / 1000 <= pauseSeconds + MIN_PAUSE_SECONDS
         && !interleavedKeys.contains(key)
@@ -72,20 +75,12 @@ final class TemplateRestarts {
   }
 
   private static boolean isFarBelow(int sequence, int other) {
-    return hasFallen(sequence, other) && !isWrap(sequence, other);
+    return hasFallen(sequence, other) && !CounterWraps.mayBeWrap(sequence, other);
   }
 
   private static boolean hasFallen(int sequence, int other) {
     return Integer.compareUnsigned(sequence, other) < 0
         && !SampleSources.isReordered(sequence, other);
-  }
-
-  /** Returns whether the fall is a step of at most 1/256 of the range of a counter that wraps. */
-  private static boolean isWrap(int sequence, int previous) {
-    long range = 2 * Long.highestOneBit(Integer.toUnsignedLong(previous));
-    return range >= MIN_COUNTER_RANGE
-        && range + Integer.toUnsignedLong(sequence) - Integer.toUnsignedLong(previous)
-            <= range / 256;
   }
 
   boolean hasRestarted(long key) {
