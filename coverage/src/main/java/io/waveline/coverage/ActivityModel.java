@@ -3,6 +3,7 @@ package io.waveline.coverage;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -52,7 +53,12 @@ final class ActivityModel {
   /** A flush that is not paced has messages in at most this many seconds. */
   private static final int MAX_FLUSH_SECONDS = 2;
 
+  /** A smaller flush can be empty by chance. */
+  private static final int MIN_TIMED_RECORDS_PER_SECOND = 8;
+
   final Source source;
+
+  private final FlushTimer timer = new FlushTimer();
 
   /** Share of the samples of each phase that had a message, scaled to {@link #FULL_ACTIVITY}. */
   private final short[] activity = new short[CYCLE_SECONDS];
@@ -147,7 +153,7 @@ final class ActivityModel {
         observation.hasGaplessStart && !observation.hasLeadingGap && !observation.hidesLoss();
     if (isIdle()
         ? observation.isReporting && !observation.hasLeadingGap
-        : isGapless && isSilent()) {
+        : isGapless && isSilent() && !timer.hasContinued()) {
       // Its export can be lost while it is idle, but one missing template may be random loss.
       markIdle(2 * Math.max(MIN_REFRESH_SECONDS, idleSeconds + WINDOW_SECONDS));
     }
@@ -168,8 +174,34 @@ final class ActivityModel {
     idleTimeoutSeconds = 0;
   }
 
+  /** Learns and confirms the timers of all {@code sources}. It must precede every prediction. */
+  static void observeFlushes(List<PeerGroup.Peer> sources, long windowSecond) {
+    List<FlushTimer> timers = new ArrayList<>();
+    for (PeerGroup.Peer source : sources) {
+      ActivityModel model = source.model();
+      model.timer.observeWindow(
+          source.observation(), windowSecond, model.idleSeconds > 0 || model.isIdle());
+      if (model.hasLargeFlushes()) {
+        timers.add(model.timer);
+      }
+    }
+    FlushTimer.confirmAll(timers);
+  }
+
+  private boolean hasLargeFlushes() {
+    return hasPaused && recordsPerActiveSecond >= MIN_TIMED_RECORDS_PER_SECOND;
+  }
+
+  boolean hasMissedFlush() {
+    return isSilent() && hasLargeFlushes() && timer.hasInterval();
+  }
+
   double getRecordsPerCycle() {
-    return getUsualRecords(0) + getUsualRecords(WINDOW_SECONDS);
+    double activeSeconds = 0;
+    for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
+      activeSeconds += getPhaseActivity(phase);
+    }
+    return recordsPerActiveSecond * activeSeconds;
   }
 
   /** Returns the records of the window at {@code windowSecond} by its own history alone. */
@@ -183,6 +215,12 @@ final class ActivityModel {
 
   /** Returns the share of seconds like {@code epochSecond} in which the exporter sent a message. */
   double getActivity(long epochSecond) {
+    return timer.replacesPhases() && !isIdle()
+        ? timer.predictActivity(epochSecond)
+        : getPhaseActivity(epochSecond);
+  }
+
+  private double getPhaseActivity(long epochSecond) {
     return isIdle()
         ? 0
         : (double) activity[Math.floorMod(epochSecond, CYCLE_SECONDS)] / FULL_ACTIVITY;
@@ -193,6 +231,9 @@ final class ActivityModel {
    * active if that is unsampled too.
    */
   double getAssumedActivity(long epochSecond) {
+    if (timer.replacesPhases()) {
+      return getActivity(epochSecond);
+    }
     long second = isSampled(epochSecond) ? epochSecond : epochSecond + WINDOW_SECONDS;
     return isSampled(second) || isIdle() ? getActivity(second) : 1;
   }
@@ -203,7 +244,10 @@ final class ActivityModel {
 
   /** Returns the probability that the working exporter sends nothing in {@code epochSecond}. */
   double getIdleProbability(long epochSecond, FabricTrend trend) {
-    if (getActivity(epochSecond) == 0) {
+    if (timer.isDeadline(epochSecond) && !isIdle()) {
+      return 0;
+    }
+    if (timer.replacesPhases() || getActivity(epochSecond) == 0) {
       return 1;
     }
     boolean hasTimer = hasConfirmedTimer();
@@ -533,11 +577,12 @@ final class ActivityModel {
         .writeBoolean(wasTruncated)
         .writeByte(dipScore)
         .writeVarLong(unrecordedSeconds);
+    timer.writeTo(writer);
   }
 
   /**
    * Version 1 has one source for each address, and its volumes can be infinite or NaN. Version 2
-   * has no {@link #unrecordedSeconds}.
+   * has no {@link #unrecordedSeconds}, and version 3 no {@link #timer}.
    */
   static ActivityModel readFrom(BinaryReader reader, int version) {
     ActivityModel model =
@@ -572,6 +617,9 @@ final class ActivityModel {
       model.dipScore = reader.readByte();
     }
     model.unrecordedSeconds = version > 2 ? reader.readVarLong() : 0;
+    if (version > 3) {
+      model.timer.readState(reader);
+    }
     return model;
   }
 }

@@ -65,6 +65,9 @@ public final class CoverageEstimator {
       Parallelism parallelism) {
     long windowSecond = context.startMs() / 1000;
     states.observeWindow(tallies, context, parallelism);
+    ActivityModel.observeFlushes(
+        states.getStates().stream().flatMap(state -> state.sources.stream()).toList(),
+        windowSecond);
     MovedTraffic.removeMovedSources(context.topology(), states.getStates(), windowSecond);
     List<ActivityModel> exporters = new ArrayList<>(states.getStates().size());
     List<ExporterObservation> observations = new ArrayList<>(states.getStates().size());

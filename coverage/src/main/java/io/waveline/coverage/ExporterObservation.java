@@ -79,6 +79,12 @@ final class ExporterObservation {
   /** Whether a stream with records lacks {@link StreamTally#hasWholeLastSecond}. */
   boolean mayBeTruncated;
 
+  /** The records of the {@link MessageSizes#countMissedTicks missed ticks}. */
+  double missedTickRecords;
+
+  /** Whether the source has missed a flush, so that even a short leading gap is an outage. */
+  boolean hasMissedFlush;
+
   /** Whether a gap is too long for random loss, so that the deliveries understate the volume. */
   boolean hasLongGap;
 
@@ -143,6 +149,13 @@ final class ExporterObservation {
 
   boolean isActive(int second) {
     return (activeSeconds & 1 << second) != 0;
+  }
+
+  /** Returns whether a message may be lost in the pause before the active {@code second}. */
+  boolean hasGapBefore(int second) {
+    return second == Integer.numberOfTrailingZeros(activeSeconds)
+        ? hasLeadingGap
+        : (gapSeconds & 1 << (second - 1)) != 0;
   }
 
   boolean hasKnownVolume() {

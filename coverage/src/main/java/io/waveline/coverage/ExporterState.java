@@ -146,12 +146,12 @@ final class ExporterState {
     if (observation == null) {
       observation = new ExporterObservation();
       observations.put(stream.sourceIndex, observation);
-      addModelIfAbsent(stream.sourceIndex);
+      observation.hasMissedFlush = getOrAddModel(stream.sourceIndex).hasMissedFlush();
     }
     stream.observe(tally, lostSize, representsSource, observation);
   }
 
-  private void addModelIfAbsent(int sourceIndex) {
+  private ActivityModel getOrAddModel(int sourceIndex) {
     int position = 0;
     while (position < models.size() && models.get(position).source.index() < sourceIndex) {
       position++;
@@ -159,5 +159,6 @@ final class ExporterState {
     if (position == models.size() || models.get(position).source.index() > sourceIndex) {
       models.add(position, new ActivityModel(new Source(address, sourceIndex)));
     }
+    return models.get(position);
   }
 }

@@ -15,8 +15,9 @@ import java.util.stream.IntStream;
  * <p>Null model: a source's last second has the volume of its earlier ones, or more if that of its
  * peers rises. A shortfall is loss if it is significant by itself, or if the sum over the peers is.
  * A surge that ends at the volume before it is no loss. Nor is a second that ends with a partly
- * filled message. Other traffic that falls as abruptly delivers the same messages as a cut, and is
- * taken for one. For a source that has just lost a burst of messages, any shortfall is loss.
+ * filled message, or has all ticks of its timer. Other traffic that falls as abruptly delivers the
+ * same messages as a cut, and is taken for one. For a source that has just lost a burst of
+ * messages, any shortfall is loss.
  */
 final class LastSecondLoss {
   private static final int LAST_SECOND = ActivityModel.WINDOW_SECONDS - 1;
@@ -52,8 +53,11 @@ final class LastSecondLoss {
     Map<PeerGroup, List<Peer>> groups = new LinkedHashMap<>();
     for (int index = 0; index < models.size(); index++) {
       ExporterObservation observation = observations.get(index);
-      if (Integer.bitCount(observation.activeSeconds) == ActivityModel.WINDOW_SECONDS
-          && observation.messageCount > ActivityModel.WINDOW_SECONDS
+      // A source that is silent throughout the last second is evidence of a cut of its peers.
+      int activeSeconds =
+          observation.activeSeconds | (models.get(index).hasPaused() ? 0 : 1 << LAST_SECOND);
+      if (Integer.bitCount(activeSeconds) == ActivityModel.WINDOW_SECONDS
+          && observation.messageCount > Integer.bitCount(observation.activeSeconds)
           && observation.hasKnownVolume()) {
         groups
             .computeIfAbsent(forecast.getGroup(observation), _ -> new ArrayList<>())
@@ -115,12 +119,30 @@ final class LastSecondLoss {
             && !isEndOfSurge(total, baseVolume);
     for (int index = 0; index < members.size(); index++) {
       Peer member = members.get(index);
+      if (!member.observation().isActive(LAST_SECOND)) {
+        // TailEstimate has its records.
+        continue;
+      }
       member.observation().lastSecondShortfall = shortfalls.get(index).records;
       member.observation().isTruncated =
           member.observation().mayBeTruncated
               && (isWidespread
                   || (shortfalls.get(index).getScore() > minScore
                       && !isEndOfSurge(volumes.get(index), member.model().baseVolume)));
+      if (!isEndOfSurge(total, baseVolume)
+          && !isEndOfSurge(volumes.get(index), member.model().baseVolume)) {
+        addMissedTicks(member.observation());
+      }
+    }
+  }
+
+  /** The number of a timer's messages shows a cut that the noise of their sizes hides. */
+  private static void addMissedTicks(ExporterObservation observation) {
+    double records = observation.missedTickRecords - observation.gapRecords[LAST_SECOND];
+    if (records > (observation.isTruncated ? observation.lastSecondShortfall : 0)
+        && observation.missedTickRecords > 0) {
+      observation.lastSecondShortfall = records;
+      observation.isTruncated = true;
     }
   }
 

@@ -10,10 +10,23 @@ import java.util.List;
  *
  * @param meanSize the records in a message with records, over all streams of the window
  * @param sizeFactor the size of the window's lost sFlow datagrams relative to the delivered ones
+ * @param meanStreamRecords the records that a stream with records has delivered, on average
+ * @param followsLargeMessages whether the messages before the window's gaps are larger than the
+ *     others, over all streams
  */
-record LostMessageSize(double meanSize, double sizeFactor) {
+record LostMessageSize(
+    double meanSize, double sizeFactor, double meanStreamRecords, boolean followsLargeMessages) {
+  /** Switches differ in volume, and the sum of a few gaps varies by chance. */
+  private static final double MAX_VOLUME_FACTOR = 4;
+
   /** Random loss among templates and counter samples alone stays below this many for each one. */
   private static final int MAX_LOST_PER_EMPTY_MESSAGE = 4;
+
+  /** The lost messages that are taken to resemble the delivered one before them. */
+  private static final int SIMILAR_MESSAGE_COUNT = 2;
+
+  /** The weight of {@link #meanSize} in the size of a stream that loses most messages. */
+  private static final int PRIOR_MESSAGE_COUNT = 8;
 
   /** The weight of a {@link #sizeFactor} of 1. */
   private static final int PRIOR_SAMPLE_COUNT = 20;
@@ -24,11 +37,15 @@ record LostMessageSize(double meanSize, double sizeFactor) {
   static LostMessageSize estimate(List<StreamTally> tallies) {
     double recordCount = 1;
     double messageCount = 1;
+    int streamCount = 0;
+    double excessBeforeGaps = 0;
     double gapSamples = PRIOR_SAMPLE_COUNT;
     double expectedGapSamples = PRIOR_SAMPLE_COUNT;
     for (StreamTally tally : tallies) {
       recordCount += (double) tally.recordCount;
       messageCount += tally.activeMessageCount;
+      streamCount += tally.recordCount > 0 ? 1 : 0;
+      excessBeforeGaps += sumExcessBeforeGaps(tally);
     }
     for (List<StreamTally> group : StreamTally.groupByProtocol(tallies)) {
       // Several sub-agents may share a counter, which inflates their missed datagrams.
@@ -41,7 +58,15 @@ record LostMessageSize(double meanSize, double sizeFactor) {
     double meanSize = recordCount / messageCount;
     double maxGapSamples = gapSamples + MIN_STANDARD_SCORE * Math.sqrt(meanSize * gapSamples);
     return new LostMessageSize(
-        meanSize, Math.clamp(expectedGapSamples, gapSamples, maxGapSamples) / expectedGapSamples);
+        meanSize,
+        Math.clamp(expectedGapSamples, gapSamples, maxGapSamples) / expectedGapSamples,
+        recordCount / Math.max(1, streamCount),
+        excessBeforeGaps > 0);
+  }
+
+  /** Returns the loss up to which a stream's gaps only give it a volume like that of the others. */
+  double getMaxPlausibleRecords() {
+    return MAX_VOLUME_FACTOR * meanStreamRecords;
   }
 
   /** Returns the records in each of the {@code lostCount} messages that {@code tally} lacks. */
@@ -50,8 +75,21 @@ record LostMessageSize(double meanSize, double sizeFactor) {
       return lostCount > MAX_LOST_PER_EMPTY_MESSAGE * (double) tally.messageCount ? meanSize : 0;
     }
     double size = tally.estimateRecordsPerMessage();
-    if (tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS || lostCount <= 0) {
+    if (lostCount <= 0) {
       return size;
+    }
+    if (lostCount > MAX_LOST_PER_EMPTY_MESSAGE * (double) tally.messageCount) {
+      // The few messages that heavy loss leaves can be small by chance.
+      size =
+          Math.max(
+              size,
+              ((double) tally.recordCount + PRIOR_MESSAGE_COUNT * meanSize)
+                  / (tally.messageCount + PRIOR_MESSAGE_COUNT));
+    }
+    if (tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS) {
+      return followsLargeMessages
+          ? Math.max(Math.min(1, size), size + sumExcessBeforeGaps(tally) / lostCount)
+          : size;
     }
     // A data source shows its part of a gap only with its next sample.
     double unmeasuredCount = Math.max(0, lostCount - tally.getGapDatagrams());
@@ -59,5 +97,29 @@ record LostMessageSize(double meanSize, double sizeFactor) {
         ((double) tally.gapSampleCount + unmeasuredCount * sizeFactor * size)
             / (tally.getGapDatagrams() + unmeasuredCount);
     return Math.max(lostSize, (double) tally.provenLostSampleCount / lostCount);
+  }
+
+  /**
+   * Returns by how many records the lost messages exceed the delivered ones, if the first of each
+   * gap resemble the message before it. Full messages come in bursts, which queues and policers
+   * drop.
+   */
+  private static double sumExcessBeforeGaps(StreamTally tally) {
+    if (tally.runs.size() == 1
+        || tally.unit == StreamTally.SequenceUnit.UNTIMED_DATAGRAMS
+        || tally.selectRule() != SequenceRule.MESSAGES) {
+      return 0;
+    }
+    double size = (double) tally.recordCount / Math.max(1, tally.activeMessageCount);
+    double excess = 0;
+    for (int index = 1; index < tally.runs.size(); index++) {
+      MessageRun previous = tally.runs.get(index - 1);
+      int gap = tally.runs.get(index).firstSequence() - previous.lastSequence() - 1;
+      excess +=
+          previous.lastSize() == 0
+              ? 0
+              : Math.clamp(gap, 0, SIMILAR_MESSAGE_COUNT) * (previous.lastSize() - size);
+    }
+    return excess;
   }
 }

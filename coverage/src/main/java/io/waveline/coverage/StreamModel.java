@@ -14,6 +14,11 @@ final class StreamModel {
   /** Match counts are scaled down above this, so that a replaced exporter's rule is relearned. */
   private static final int MAX_MATCH_COUNT = 32;
 
+  /** Under heavy loss, a rule matches fewer pairs of adjacent messages by chance. */
+  private static final int MAX_PAIRS_PER_MATCH = 5;
+
+  private static final int MAX_PAIR_COUNT = 255;
+
   /** A gap above this multiple of the stream's rate is a sequence reset, not loss. */
   private static final double MAX_RATE_FACTOR = 50;
 
@@ -63,8 +68,13 @@ final class StreamModel {
   /** The recent {@link StreamTally#matchCounts}, with the pairs that span two windows. */
   private final int[] matchCounts = new int[SequenceRule.COUNT];
 
+  /** The pairs of {@link #matchCounts}, whether they matched or not. */
+  private int recentPairCount;
+
   private final SeparateCounters counters = new SeparateCounters();
   private final StepModel steps = new StepModel();
+  private final BiflowSteps biflowSteps = new BiflowSteps();
+  private final LargeMessageLoss largeMessages = new LargeMessageLoss();
   private int irregularity;
   private int lastSequence;
   private int lastSize;
@@ -118,8 +128,8 @@ final class StreamModel {
       LostMessageSize lostSize,
       boolean representsSource,
       ExporterObservation observation) {
-    SequenceRule rule = learnRule(tally);
     learnSteps(tally);
+    SequenceRule rule = learnRule(tally);
     SequenceRule standardRule = tally.unit.standardRule;
     SeparateCounters.Gaps gaps =
         counters.advanceCounters(
@@ -131,8 +141,9 @@ final class StreamModel {
     double recordsPerUnit =
         rule != SequenceRule.MESSAGES
             ? 1
-            : lostSize.estimateRecords(
+            : estimateLostSize(
                 tally,
+                lostSize,
                 hasSeparateCounters
                     ? (double) (gaps.leadingUnits() + gaps.innerUnits())
                     : sumGaps(tally, rule));
@@ -144,7 +155,7 @@ final class StreamModel {
     MissingUnits missing =
         hasSeparateCounters
             ? observeCounters(tally, gaps, recordsPerUnit, representsSource, observation)
-            : observeRuns(tally, rule, recordsPerUnit, representsSource, observation);
+            : observeRuns(tally, rule, recordsPerUnit, lostSize, representsSource, observation);
     spreadGaps(
         tally,
         observation.outageRecords - earlierOutageRecords,
@@ -158,6 +169,8 @@ final class StreamModel {
     if (tally.activeMessageCount > 0) {
       lastRecordSecond = tally.getLastActiveSecond();
       observation.mayBeTruncated |= !tally.hasWholeLastSecond;
+      observation.missedTickRecords +=
+          (double) tally.sizes.countMissedTicks() * tally.recordCount / tally.activeMessageCount;
       observation.endsWithFullMessage |=
           lastSize >= Math.max(2, tally.recordCount / tally.activeMessageCount);
       recordWindowCount = Math.min(ESTABLISHED_WINDOW_COUNT, recordWindowCount + 1);
@@ -186,6 +199,15 @@ final class StreamModel {
     if (tally.unit == SequenceUnit.UNTIMED_DATAGRAMS) {
       latestRuns = tally.listRuns(rule);
     }
+  }
+
+  private double estimateLostSize(StreamTally tally, LostMessageSize lostSize, double lostCount) {
+    double size = lostSize.estimateRecords(tally, lostCount);
+    double largeSize = largeMessages.estimateRecords(tally, lostCount);
+    // The numbers of sFlow's samples can show that the lost messages are small.
+    return tally.unit == SequenceUnit.UNTIMED_DATAGRAMS && size < tally.estimateRecordsPerMessage()
+        ? size
+        : Math.max(size, largeSize);
   }
 
   /** Returns whether {@code tally} has records, or gaps that had some. */
@@ -288,6 +310,7 @@ final class StreamModel {
       StreamTally tally,
       SequenceRule rule,
       double recordsPerUnit,
+      LostMessageSize lostSize,
       boolean representsSource,
       ExporterObservation observation) {
     List<SequenceRun> runs = tally.listRuns(rule);
@@ -299,7 +322,10 @@ final class StreamModel {
     double partialSecond =
         0.01 + 0.5 * (1 - (double) Integer.bitCount(tally.activeSeconds) / tally.messageCount);
     boolean countsGaps =
-        !hasOtherUnit(rule) && (!isIrregular() || isRemainder || hasSmallGaps(tally, rule));
+        !hasOtherUnit(rule)
+            && (!isIrregular()
+                || isRemainder
+                || hasSmallGaps(tally, rule, lostSize.getMaxPlausibleRecords() / recordsPerUnit));
     double missingUnits = 0;
     double randomMissingUnits = 0;
     boolean hasPredecessor = unitsPerSecond > 0;
@@ -342,7 +368,8 @@ final class StreamModel {
             lastSecond >= 0
                 ? 1
                 : (run.firstSecond() + partialSecond) / (elapsedSeconds - 1 + 2 * partialSecond);
-        if (gap <= MAX_RANDOM_GAP_MESSAGES * unitsPerMessage) {
+        boolean endsMissedFlush = observation.hasMissedFlush && lastSecond < 0 && gap > 0;
+        if (gap <= MAX_RANDOM_GAP_MESSAGES * unitsPerMessage && !endsMissedFlush) {
           randomMissingUnits += gap * shareInWindow;
           missingUnits += gap * shareInWindow;
         } else if (lastSecond < 0) {
@@ -374,7 +401,9 @@ final class StreamModel {
 
   /** Returns whether the numbers count something other than messages or records, such as bytes. */
   private boolean hasOtherUnit(SequenceRule rule) {
-    return irregularity > MIN_IRREGULARITY && steps.excludesLoss(rule);
+    return irregularity > MIN_IRREGULARITY
+        && (steps.excludesLoss(rule)
+            || (rule == SequenceRule.MESSAGES && biflowSteps.excludesLoss()));
   }
 
   /** Returns the units a second above which a gap is a reset. */
@@ -399,8 +428,10 @@ final class StreamModel {
    * Returns whether the mean gap is small. If any one gap is small, as random loss leaves, the mean
    * may exceed the limit, and by more if the gaps are few. The sum is signed, because under a rule
    * that chance has selected some gaps are negative.
+   *
+   * @param plausibleUnits a sum up to this is small, however few the gaps are
    */
-  private boolean hasSmallGaps(StreamTally tally, SequenceRule rule) {
+  private boolean hasSmallGaps(StreamTally tally, SequenceRule rule, double plausibleUnits) {
     // A window of heavy loss may have only large gaps, but an earlier one had a step of 1.
     boolean hasSmallGap =
         matchCounts[SequenceRule.MESSAGES.code] > 0 && rule == SequenceRule.MESSAGES;
@@ -416,10 +447,11 @@ final class StreamModel {
       }
     }
     int gapCount = Math.max(1, runs.size() - 1);
-    return Math.abs(sum)
-        < MAX_BALANCED_GAP_MESSAGES
-            * tally.estimateUnitsPerMessage(rule)
-            * (gapCount + (hasSmallGap ? EXCESS_GAP_COUNT : 0));
+    return (sum > 0 && sum <= plausibleUnits)
+        || Math.abs(sum)
+            < MAX_BALANCED_GAP_MESSAGES
+                * tally.estimateUnitsPerMessage(rule)
+                * (gapCount + (hasSmallGap ? EXCESS_GAP_COUNT : 0));
   }
 
   /**
@@ -445,7 +477,7 @@ final class StreamModel {
     // Under heavy loss, a rule that counts records matches by chance, but overlaps refute it.
     for (SequenceRule other :
         List.of(SequenceRule.EARLIER_RECORDS, SequenceRule.INCLUDED_RECORDS)) {
-      if (other != tally.unit.standardRule) {
+      if (other != tally.unit.standardRule && !biflowSteps.excludesLoss()) {
         matchCounts[other.code] =
             Math.max(0, matchCounts[other.code] - MATCH_WEIGHT * tally.countOverlaps(other));
       }
@@ -454,13 +486,22 @@ final class StreamModel {
     SequenceRule rule = tally.unit.standardRule.selectBest(matchCounts, 1);
     // Where no two messages are consecutive, another rule leads by chance. Its runs then overlap.
     if (rule != SequenceRule.CONSTANT
+        && !biflowSteps.excludesLoss()
         && tally.countOverlaps(rule) > Math.max(1, pairCount / MATCH_WEIGHT)
         && tally.sumOrderedGaps(tally.unit.standardRule, true) >= 0) {
       rule = tally.unit.standardRule;
     }
-    for (int code = 0; maxCount > MAX_MATCH_COUNT && code < matchCounts.length; code++) {
-      matchCounts[code] /= Math.ceilDiv(maxCount, MAX_MATCH_COUNT);
+    recentPairCount += pairCount;
+    // Numbers that count records show less loss than those that count messages, so matches as rare
+    // as those of chance do not suffice for them.
+    if (tally.unit.standardRule == SequenceRule.MESSAGES
+        && rule != SequenceRule.CONSTANT
+        && MAX_PAIRS_PER_MATCH * matchCounts[rule.code] < recentPairCount) {
+      rule = SequenceRule.MESSAGES;
     }
+    int divisor = Math.max(1, Math.ceilDiv(maxCount, MAX_MATCH_COUNT));
+    Arrays.setAll(matchCounts, code -> matchCounts[code] / divisor);
+    recentPairCount = Math.min(MAX_PAIR_COUNT, recentPairCount / divisor);
     if (irregularity > MIN_IRREGULARITY) {
       irregularity =
           Math.clamp(
@@ -472,17 +513,20 @@ final class StreamModel {
   }
 
   private void learnSteps(StreamTally tally) {
-    if (irregularity == MIN_IRREGULARITY) {
-      return;
-    }
     if (unitsPerSecond > 0) {
-      steps.addStep(lastSize, tally.runs.getFirst().firstSequence() - lastSequence);
+      addStep(lastSequence, lastSize, tally.runs.getFirst());
     }
     for (int index = 1; index < tally.runs.size(); index++) {
       MessageRun previous = tally.runs.get(index - 1);
-      steps.addStep(
-          previous.lastSize(), tally.runs.get(index).firstSequence() - previous.lastSequence());
+      addStep(previous.lastSequence(), previous.lastSize(), tally.runs.get(index));
     }
+  }
+
+  private void addStep(int sequence, int size, MessageRun next) {
+    if (irregularity > MIN_IRREGULARITY) {
+      steps.addStep(size, next.firstSequence() - sequence);
+    }
+    biflowSteps.addStep(size, next.firstSize(), next.firstSequence() - sequence);
   }
 
   /** Returns the signed distance from the last message to the first of {@code tally}. */
@@ -526,12 +570,15 @@ final class StreamModel {
     counters.writeTo(writer);
     writer.writeFloat(lostRecordsPerSecond);
     steps.writeTo(writer);
+    largeMessages.writeTo(writer);
+    biflowSteps.writeTo(writer);
+    writer.writeByte(recentPairCount);
   }
 
   /**
    * Version 1 has the next sequence number and no rule, version 2 has no source, version 3 has one
    * counter, and version 4 has counters without ids, which are learned again. Version 5 has no rate
-   * of loss and no steps.
+   * of loss and no steps, and version 6 no sizes, biflow steps and pair count.
    */
   static StreamModel readFrom(BinaryReader reader, int version) {
     StreamModel model = new StreamModel(StreamKey.readFrom(reader));
@@ -566,6 +613,11 @@ final class StreamModel {
     if (version > 5) {
       model.lostRecordsPerSecond = reader.readFloat();
       model.steps.readState(reader);
+    }
+    if (version > 6) {
+      model.largeMessages.readState(reader);
+      model.biflowSteps.readState(reader);
+      model.recentPairCount = reader.readByte();
     }
     return model;
   }

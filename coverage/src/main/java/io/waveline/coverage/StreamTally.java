@@ -82,10 +82,12 @@ public final class StreamTally {
   int activeSeconds;
 
   /**
-   * Whether the last message is smaller than all that another one followed within a second. The
-   * exporter then had no further records, so that second is whole.
+   * Whether the last message is smaller than all that another one followed within a second, so that
+   * the exporter had no further records, or the last second has all ticks of its timer.
    */
   boolean hasWholeLastSecond;
+
+  final MessageSizes sizes = new MessageSizes();
 
   final int[] recordsBySecond = new int[ActivityModel.WINDOW_SECONDS];
 
@@ -214,7 +216,8 @@ public final class StreamTally {
    *     count records, such a message repeats a number, and a run ends there too.
    */
   private void finish(int[] sequences, int[] recordlessSequences) {
-    hasWholeLastSecond = isLastMessageSmallest();
+    sizes.summarizeMessages(messages.size(), this::getSize, this::getSecond);
+    hasWholeLastSecond = sizes.hasAllLastTicks() || isLastMessageSmallest();
     for (int index = 1; index < messages.size(); index++) {
       SequenceRule.countMatches(
           getSequence(index - 1),
@@ -389,6 +392,7 @@ public final class StreamTally {
     for (StreamTally tally : tallies) {
       sum.runs.addAll(tally.runs);
       tally.counters.forEach(sum::addCounter);
+      sum.sizes.addSizes(tally.sizes);
       sum.messageCount += tally.messageCount;
       sum.activeMessageCount += tally.activeMessageCount;
       sum.droppedSampleCount += tally.droppedSampleCount;
@@ -448,6 +452,7 @@ public final class StreamTally {
         .writeBoolean(hasWholeLastSecond)
         .writeList(runs, MessageRun::writeTo)
         .writeList(counters, CounterTally::writeTo);
+    sizes.writeTo(writer);
     for (int count : matchCounts) {
       writer.writeVarLong(count);
     }
@@ -476,6 +481,7 @@ public final class StreamTally {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       tally.counters.add(CounterTally.readFrom(reader));
     }
+    tally.sizes.readState(reader);
     for (int code = 0; code < SequenceRule.COUNT; code++) {
       tally.matchCounts[code] = reader.readVarInt();
     }

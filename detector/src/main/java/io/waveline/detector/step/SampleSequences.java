@@ -16,7 +16,8 @@ import java.util.Arrays;
  *
  * <p>A source shows its part of a loss only with its next sample. To tell how much of a loss has
  * been shown, its datagrams are divided among the sources of the samples just before it. That
- * weight does not depend on which sources recur first.
+ * weight does not depend on which sources recur first. A quiet source shows a lost burst only in a
+ * later window, so the size that earlier losses have turned out to have is remembered too.
  */
 final class SampleSequences {
   /** A jumbo frame holds no more samples with a packet header. */
@@ -39,6 +40,12 @@ final class SampleSequences {
 
   /** Bounds the checkpoint if a faulty agent keeps changing its source ids. */
   private static final int MAX_SOURCE_COUNT = 4096;
+
+  /** The weight of the earlier losses, for each window since. */
+  private static final float DECAY = 0.75f;
+
+  /** A remembered loss of fewer datagrams is cleared. */
+  private static final float MIN_RECENT_LOST_COUNT = 0.25f;
 
   private static final int NO_SOURCE = -1;
   private static final int UNKNOWN_WEIGHT = -1;
@@ -64,8 +71,13 @@ final class SampleSequences {
   private int latestSequence;
   private int remainingProbationSamples;
 
+  // The datagrams of recent short gaps, with those of this window, and the samples that they had.
+  private float recentLostCount;
+  private float recentSkippedCount;
+
   // Of the present window.
   private long lostCount;
+  private long shortGapLostCount;
   private long provenSampleCount;
   private long gapSampleCount;
   private long gapWeight;
@@ -106,6 +118,8 @@ final class SampleSequences {
       sources.values().forEach(source -> source.weight = UNKNOWN_WEIGHT);
       return;
     }
+    shortGapLostCount += datagramCount;
+    recentLostCount += datagramCount;
     for (int sourceId : recentSources) {
       Source source = sources.get(sourceId);
       if (source != null && source.weight != UNKNOWN_WEIGHT) {
@@ -137,12 +151,16 @@ final class SampleSequences {
       // The numbers are constant, shared among the sources, or include dropped samples.
       remainingProbationSamples = PROBATION_SAMPLE_COUNT;
       provenSampleCount = 0;
+      recentSkippedCount = 0;
       gapSampleCount = 0;
       gapWeight = 0;
     } else if (remainingProbationSamples > 0) {
       remainingProbationSamples -= lostSinceCount == 0 ? 1 : 0;
     } else {
       provenSampleCount += countSkippedInWindow(source, skippedCount, adjacentLostCount);
+      if (skippedCount > 0 && source.weight != UNKNOWN_WEIGHT) {
+        recentSkippedCount += skippedCount * Math.min(1, recentLostCount / (float) lostSinceCount);
+      }
       if (lostSinceCount < MAX_LOST_COUNT && fitsWeight(source, skippedCount)) {
         gapSampleCount += skippedCount;
         gapWeight += source.weight;
@@ -176,7 +194,9 @@ final class SampleSequences {
   void finishWindow(StreamTally tally) {
     tally.addSampleGap(
         SampleGap.of((double) gapSampleCount, (double) gapWeight / RECENT_SAMPLE_COUNT));
-    tally.addProvenLostSamples(provenSampleCount);
+    float recentSize = recentSkippedCount / Math.max(1, recentLostCount);
+    tally.addProvenLostSamples(
+        Math.max(provenSampleCount, (long) (recentSize * (float) shortGapLostCount)));
   }
 
   byte[] encode() {
@@ -195,6 +215,9 @@ final class SampleSequences {
                 lostSinceCount < MAX_LOST_COUNT ? source.weight : UNKNOWN_WEIGHT);
           }
         });
+    if (recentLostCount >= MIN_RECENT_LOST_COUNT) {
+      writer.writeFloat(recentLostCount).writeFloat(recentSkippedCount);
+    }
     return writer.toByteArray();
   }
 
@@ -214,6 +237,11 @@ final class SampleSequences {
       source.sequence = reader.readVarInt();
       source.lostCount = -reader.readVarLong();
       source.weight = source.lostCount < 0 ? (int) reader.readSignedVarLong() : 0;
+    }
+    // Version 5 of the section never has these.
+    if (reader.getRemaining() > 0) {
+      sequences.recentLostCount = DECAY * reader.readFloat();
+      sequences.recentSkippedCount = DECAY * reader.readFloat();
     }
     return sequences;
   }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * stores them.
  */
 final class SflowHistory {
-  private static final Section SECTION = new Section("sflow_history", 5);
+  private static final Section SECTION = new Section("sflow_history", 6);
 
   private static final int FIRST_VERSION_WITH_SAMPLES = 5;
 

@@ -14,9 +14,11 @@ import io.waveline.window.StarFabric;
 import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -61,6 +63,14 @@ class BurstCoverageTest {
   /** The mean records in a flush. */
   private int flushSize = 500;
 
+  /** The time from the first datagram of a flush to its last one. */
+  private int flushDurationMs;
+
+  // Of the exporters with bursts, and of the paths that drop their full datagrams.
+  private Format burstFormat = Format.SFLOW;
+  private int sizeLossOnsetMs = 20_000;
+  private double sizeLossRate = 1;
+
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("waveline.firstSeed", 0);
     return LongStream.range(firstSeed, firstSeed + Long.getLong("waveline.seedCount", 4));
@@ -82,12 +92,32 @@ class BurstCoverageTest {
     assertStatusIsRight();
   }
 
-  /** A gap of up to 16 messages is divided evenly among its seconds, also those between flushes. */
+  /** The missed flushes leave a gap of under 16 messages, as random loss does. */
   @Test
-  @ExpectedFailure(bug = "small-flushes", message = "[\"8: 0.94")
   void windowAfterAnOutageOfSmallFlushesIsComplete() throws MalformedDatagramException {
     flushSize = 200;
     countsTheFlushesThatRacksMissInANewCluster(Format.IPFIX, 10_000, 20_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3000, 0, 0, 200, 20000, 100",
+    "4000, 0, 0, 200, 50000, 100",
+    "7000, 0, 0, 200, 50000, 100",
+    "5000, 300, 0, 200, 50000, 100",
+    "3000, 300, 0, 200, 20000, 100",
+    "5000, 0, 800, 200, 20000, 111",
+    "7000, 0, 0, 200, 80000, 100"
+  })
+  void statusIsRightWhenRacksMissFlushesOfAnyTimer(
+      int intervalMs, int jitterMs, int durationMs, int recordCount, int onsetMs, long seed)
+      throws MalformedDatagramException {
+    flushSize = recordCount;
+    flushDurationMs = durationMs;
+    exportFlushes(
+        Format.IPFIX, intervalMs, jitterMs, onsetMs, new Random(new Random(seed).nextLong()));
+
+    assertStatusIsRight();
   }
 
   /** The first cycle of these timers does not predict the second. */
@@ -110,9 +140,97 @@ class BurstCoverageTest {
 
   /** Neither the end of some bursts nor a later sample of their ports arrives in the window. */
   @Test
-  @ExpectedFailure(bug = "recount-6", message = "9: 0.95")
   void countsTheLostBurstsOfPortsThatDoNotRecurInTheWindow() throws MalformedDatagramException {
     countsTheLostBurstsOfQuietPorts(58);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SFLOW, 4, 0, 1, 0, 109",
+    "SFLOW, 6, 20000, 0.8, 0, 100",
+    "NETFLOW9, 4, 20000, 1, 0, 100",
+    "NETFLOW9, 16, 20000, 0.3, 0, 101",
+    "NETFLOW9, 0, 0, 1, 0.025, 100"
+  })
+  void statusIsRightWhenPathsDropFullDatagrams(
+      Format format, int impairedCount, int onsetMs, double rate, double randomLossRate, long seed)
+      throws MalformedDatagramException {
+    burstFormat = format;
+    sizeLossOnsetMs = onsetMs;
+    sizeLossRate = rate;
+    exportPortBursts(impairedCount, randomLossRate, new Random(new Random(seed).nextLong()));
+
+    assertStatusIsRight();
+  }
+
+  /** In the first window with loss, the ports of most lost bursts have not recurred. */
+  @Test
+  @ExpectedFailure(bug = "recount-6", message = "[\"2: 0.96")
+  void countsLostBurstsBeforeAnyLossHasShownItsSize() throws MalformedDatagramException {
+    statusIsRightWhenPathsDropFullDatagrams(Format.SFLOW, 4, 0, 1, 0, 120);
+  }
+
+  /** The numbers of NetFlow v9 fit the loss of as many small datagrams. */
+  @Test
+  @ExpectedFailure(bug = "netflow9-lost-size", message = ", true 0.9")
+  void statusIsRightIfNoFullNetflow9DatagramHasEverArrived() throws MalformedDatagramException {
+    statusIsRightWhenPathsDropFullDatagrams(Format.NETFLOW9, 4, 0, 1, 0, 100);
+  }
+
+  /**
+   * Exporters send a datagram when it is full, and every {@code intervalMs}. Each second's rate has
+   * one lognormal factor. {@code cutCount} of them are cut off in the last second of window 7.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "IPFIX, 50, 200, 0.3, 0, 0, 100",
+    "IPFIX, 200, 200, 0.3, 0, 0, 104",
+    "SFLOW, 50, 100, 0.3, 0, 0, 100",
+    "IPFIX, 50, 1000, 0, 0, 8, 108"
+  })
+  void statusIsRightWhenTheTrafficOfAllSwitchesVaries(
+      Format format,
+      int rate,
+      int intervalMs,
+      double sigma,
+      double lossRate,
+      int cutCount,
+      long seed)
+      throws MalformedDatagramException {
+    Random random = new Random(new Random(seed).nextLong());
+    double[] factors = new double[DURATION_MS / 1000];
+    Arrays.setAll(factors, _ -> Math.exp(sigma * random.nextGaussian()));
+    int cutMs = random.nextInt(39_000, 39_700);
+    int capacity = format.isSflow() ? SAMPLES_PER_DATAGRAM : RECORDS_PER_DATAGRAM;
+    for (int index = 0; index < EXPORTER_COUNT; index++) {
+      WireExporter exporter = new WireExporter(format, index, 48, BOOT_MS, random);
+      exportDatagram(exporter, index, 0, 0, false);
+      int phaseMs = random.nextInt(intervalMs);
+      for (int offsetMs = 0, count = 0; offsetMs < DURATION_MS; offsetMs++) {
+        count += random.nextDouble() < rate * factors[offsetMs / 1000] / 1000 ? 1 : 0;
+        if (count == capacity || (count > 0 && offsetMs % intervalMs == phaseMs)) {
+          boolean isCut = index < cutCount && offsetMs >= cutMs && offsetMs < 50_000;
+          exportDatagram(exporter, index, offsetMs, count, isCut || random.nextDouble() < lossRate);
+          count = 0;
+        }
+      }
+    }
+
+    assertStatusIsRight();
+  }
+
+  /** With one tick a second, a dip of the traffic delivers the same datagrams as a cut. */
+  @Test
+  @ExpectedFailure(bug = "final-4", message = "[\"13: 0.93")
+  void windowsAreCompleteIfTheTrafficOfSlowTimersVaries() throws MalformedDatagramException {
+    statusIsRightWhenTheTrafficOfAllSwitchesVaries(Format.IPFIX, 50, 1_000, 0.3, 0, 0, 100);
+  }
+
+  /** The traffic rises by chance in the second in which the export is cut. */
+  @Test
+  @ExpectedFailure(bug = "last-second-cut", message = "7: ")
+  void statusIsRightWhenARiseHidesACutOfSlowTimers() throws MalformedDatagramException {
+    statusIsRightWhenTheTrafficOfAllSwitchesVaries(Format.IPFIX, 300, 1_000, 0.3, 0, 12, 101);
   }
 
   @ParameterizedTest
@@ -157,7 +275,10 @@ class BurstCoverageTest {
         for (int count = flushSize + random.nextInt(-20, 20);
             count > 0;
             count -= RECORDS_PER_DATAGRAM) {
-          exportDatagram(exporter, index, offsetMs, Math.min(count, RECORDS_PER_DATAGRAM), isLost);
+          int sendMs = offsetMs + Math.max(0, flushDurationMs * (flushSize - count) / flushSize);
+          if (sendMs < DURATION_MS) {
+            exportDatagram(exporter, index, sendMs, Math.min(count, RECORDS_PER_DATAGRAM), isLost);
+          }
         }
       }
     }
@@ -172,7 +293,10 @@ class BurstCoverageTest {
     int portCount = 128;
     for (int index = 0; index < EXPORTER_COUNT; index++) {
       PortSelector selector = new PortSelector(random.nextLong());
-      WireExporter exporter = new WireExporter(Format.SFLOW, index, portCount, BOOT_MS, selector);
+      WireExporter exporter = new WireExporter(burstFormat, index, portCount, BOOT_MS, selector);
+      if (!burstFormat.isSflow()) {
+        exportDatagram(exporter, index, 0, 0, false);
+      }
       for (int offsetMs = 0; offsetMs < DURATION_MS; offsetMs += 100) {
         random.ints(random.nextInt(3), 0, portCount).forEach(selector.ports::add);
         int burstPort = random.nextInt(portCount);
@@ -183,9 +307,15 @@ class BurstCoverageTest {
         while (!selector.ports.isEmpty()) {
           int size = Math.min(selector.ports.size(), SAMPLES_PER_DATAGRAM);
           boolean isLost =
-              (index < impairedCount && offsetMs >= 20_000 && size == SAMPLES_PER_DATAGRAM)
+              (index < impairedCount
+                      && offsetMs >= sizeLossOnsetMs
+                      && size == SAMPLES_PER_DATAGRAM
+                      && (sizeLossRate == 1 || random.nextDouble() < sizeLossRate))
                   || random.nextDouble() < randomLossRate;
           exportDatagram(exporter, index, offsetMs, size, isLost);
+          // Only an sFlow exporter takes the ports from the queue.
+          IntStream.range(0, burstFormat.isSflow() ? 0 : size)
+              .forEach(_ -> selector.ports.remove());
         }
       }
     }

@@ -3,7 +3,6 @@ package io.waveline.detector.step;
 import static io.waveline.window.StarFabric.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.offline.WindowAnalyzer;
 import io.waveline.detector.step.WireExporter.Format;
 import io.waveline.detector.step.WireExporter.Variant;
@@ -193,6 +192,9 @@ class TrueCoverageTest {
     "IPFIX, TEN_NUMBERS_PER_RECORD, 0, 1, true",
     "IPFIX, RANDOM_STEPS, 0, 1, false",
     "NETFLOW9, RANDOM_STEPS, 0, 1, false",
+    "NETFLOW9, NUMBERS_COUNT_BIFLOWS, 0, 1, true",
+    "NETFLOW9, NUMBERS_COUNT_SOME_BIFLOWS, 0, 1, true",
+    "NETFLOW9, NUMBERS_COUNT_SOME_BIFLOWS, 0, 1, false",
     "NETFLOW9, NUMBERS_OMIT_RECORDS, 0, 1, true"
   })
   void statusIsRightWithAVariantOfTheExporters(
@@ -293,21 +295,19 @@ class TrueCoverageTest {
    * leaves a dip of under 5% of the window.
    */
   @Test
-  @ExpectedFailure(bug = "last-second-cut", message = "5: 1.0")
   void statusIsRightWhenChanceHidesACutInTheLastSecond() throws MalformedDatagramException {
     statusIsRightInARandomScenario(10_561);
   }
 
   /** The lost datagrams have 4 records on average, and the delivered ones 3. */
   @Test
-  @ExpectedFailure(bug = "netflow9-lost-size", message = "13: 0.95")
   void statusIsRightWhenTheLostNetflow9DatagramsAreLargerByChance()
       throws MalformedDatagramException {
     statusIsRightInARandomScenario(2_217);
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {20_083, 20_101, 20_438})
+  @ValueSource(longs = {20_071, 20_083, 20_101, 20_438, 20_859, 20_888})
   void statusIsRightWithHeavyLossFromTheStart(long seed) throws MalformedDatagramException {
     Random random = new Random(new Random(seed).nextLong());
     Format format = Scenario.pickElement(Arrays.copyOf(Format.values(), 5), random);
@@ -321,7 +321,6 @@ class TrueCoverageTest {
 
   /** The few NetFlow v9 datagrams that arrive fit numbers that count records. */
   @Test
-  @ExpectedFailure(bug = "heavy-loss", message = "7: 0.95")
   void statusIsRightIfNoTwoDatagramsHaveEverBeenConsecutive() throws MalformedDatagramException {
     statusIsRightWithHeavyLossFromTheStart(20_699);
   }

@@ -45,6 +45,10 @@ final class WireExporter {
     RANDOM_STEPS,
     /** The numbers count records, but omit one in 30% of the messages. */
     NUMBERS_OMIT_RECORDS,
+    /** The numbers count flows, each of which has two records. */
+    NUMBERS_COUNT_BIFLOWS,
+    /** The numbers count records, but flows in a tenth of the messages. */
+    NUMBERS_COUNT_SOME_BIFLOWS,
     CONSTANT_SAMPLE_NUMBERS,
     /** All sFlow ports take their samples' numbers from one counter. */
     SHARED_SAMPLE_NUMBERS
@@ -122,6 +126,9 @@ final class WireExporter {
           case NUMBERS_COUNT_BYTES -> 20 + records.length;
           case TEN_NUMBERS_PER_RECORD -> 10 * recordCount;
           case TEN_NUMBERS_PER_MESSAGE -> 10;
+          case NUMBERS_COUNT_BIFLOWS -> Math.ceilDiv(recordCount, 2);
+          case NUMBERS_COUNT_SOME_BIFLOWS ->
+              Math.ceilDiv(recordCount, random.nextInt(10) == 0 ? 2 : 1);
           case RANDOM_STEPS -> random.nextInt(1, 501);
           case NUMBERS_OMIT_RECORDS ->
               recordCount - (recordCount > 1 && random.nextInt(10) < 3 ? 1 : 0);
