@@ -22,3 +22,15 @@ A flapping link of a host that starts few flows waits for a second sample in an 
 ## Test
 
 `PlannedWorkTest.singlePowerCycleOfAPausingHostRaisesNoAlarm` and `powerCycleAsShortAsThePausesOfAHostRaisesNoAlarm`.
+
+## An earlier power cycle counted as the second outage
+
+An independent model that read the code noticed that the remembered sample never expired. With one more power cycle three minutes earlier, 8 of 12 pausing hosts got a `flapping` alarm.
+
+**Fix.** A sample with the port down counts only from one export latency before the link's earliest sampled flow. The sampled flows span up to two minutes.
+
+**What failed.** The start of the episode is no bound, because the score of the earlier power cycle had not yet fallen to 0.
+
+**Test.** `PlannedWorkTest.earlierPowerCycleIsNoSecondOutageOfAPausingHost`.
+
+**Cost.** In 10 runs with 75 flapping host links and port counters, the same 74 got their alarms at the same times. Two power cycles within two minutes, each as short as the host's pauses, can still raise an alarm.

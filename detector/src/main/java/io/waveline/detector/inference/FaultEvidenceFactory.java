@@ -9,6 +9,7 @@ import io.waveline.detector.attribution.model.Impairment;
 import io.waveline.detector.attribution.model.Parameter;
 import io.waveline.detector.attribution.model.Scope;
 import io.waveline.detector.attribution.sample.HostActivity;
+import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.detector.attribution.sample.Recurrence;
 import io.waveline.detector.candidate.Candidate;
 import io.waveline.detector.candidate.Episode;
@@ -163,13 +164,21 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
         : state;
   }
 
-  /** The port of a host that pauses can go down once, in a power cycle of any length. */
+  /**
+   * The port of a host that pauses can go down once, in a power cycle of any length. A port that
+   * was down before the sampled flows may have had another event.
+   */
   private boolean isDownRepeatedly(Candidate candidate) {
     int link = candidate.getLink();
-    return watchlist.switches.hasFlappingPort(link, candidate::isInRecurringGap, observation)
-        && Recurrence.areInSeparateGaps(
-            Objects.requireNonNull(candidate.getSample()).listFlows(),
-            watchlist.switches.ports.listDownTimesMs(link));
+    if (!watchlist.switches.hasFlappingPort(link, candidate::isInRecurringGap, observation)) {
+      return false;
+    }
+    List<LinkFlow> flows = Objects.requireNonNull(candidate.getSample()).listFlows();
+    long fromMs =
+        flows.stream().mapToLong(LinkFlow::startMs).min().orElse(0)
+            - observation.getSliceLatencyMs(link);
+    return Recurrence.areInSeparateGaps(
+        flows, watchlist.switches.ports.listDownTimesMs(link).filter(timeMs -> timeMs >= fromMs));
   }
 
   /** On a host link, only the direction toward the host has a switch's queue. */

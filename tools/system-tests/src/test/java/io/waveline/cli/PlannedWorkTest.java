@@ -241,6 +241,22 @@ class PlannedWorkTest {
   }
 
   @Test
+  void earlierPowerCycleIsNoSecondOutageOfAPausingHost() throws IOException {
+    SimulatedFabric fabric =
+        new SimulatedFabric(directory, "planes: 4", FLOW_SAMPLING + ", port_counters: true");
+    String powerCycle = "host_power_off, detection_s: 60, residual_share: 0.1, boot_s: 1";
+    for (String link : List.of("L16", "L30", "L45", "L73")) {
+      fabric.addEvent(link, 45, 75, powerCycle);
+      fabric.addEvent(link, 180, 290, "repeated_pauses, pause_s: 9, gap_s: 11");
+      fabric.addEvent(link, 240, 254, powerCycle);
+    }
+
+    assertThat(fabric.analyzeRun(290, 1))
+        .anyMatch(change -> change.startsWith("host_or_link"))
+        .noneMatch(change -> change.startsWith("alarm"));
+  }
+
+  @Test
   void consecutiveMaintenancePeriodsBehindOpaqueHashesHideNoOtherFault() throws IOException {
     SimulatedFabric fabric =
         new SimulatedFabric(
