@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Link edge0 has an alarm in windows 1 and 2 and from 4 on, and edge1 from 3 on. */
+@Tag("integration")
 class PastStateTest {
   private TestCluster cluster;
 
@@ -129,5 +132,20 @@ class PastStateTest {
 
     assertThat(cluster.get(path + "&window_ms=" + getStartMs(2)).body())
         .contains("\"time_ms\":" + getStartMs(2));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "swapped-event-ports", message = "ports of the alarmed cable")
+  void describesAnOldEventWithItsCableAfterAnExchangeOfIds() throws Exception {
+    String links =
+        TestCluster.LINKS
+            .replace("edge0,", "swapped,")
+            .replace("edge1,", "edge0,")
+            .replace("swapped,", "edge1,");
+    cluster.putTopology(TestCluster.DEVICES, links, 0);
+
+    assertThat(cluster.get("/api/v1/alarms?describe=true&limit=1").body())
+        .as("ports of the alarmed cable")
+        .contains("Ethernet1/7");
   }
 }
