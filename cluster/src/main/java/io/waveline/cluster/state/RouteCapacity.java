@@ -60,6 +60,10 @@ final class RouteCapacity {
     this.limitBytes = limitBytes;
   }
 
+  static RouteCapacity createForHeap(EventLoop loop, long heapBytes) {
+    return new RouteCapacity(loop, heapBytes / 3 * 2);
+  }
+
   /**
    * Admits the batch at once or queues it. {@code isCurrent} is whether the history has all
    * entries.

@@ -80,7 +80,7 @@ public final class RoutingReplica {
                 0,
                 blob -> RoutingHistory.decodeForViews(Compression.decompress(blob))),
             this::copyHistory);
-    capacity = new RouteCapacity(loop, Runtime.getRuntime().maxMemory() / 3 * 2);
+    capacity = RouteCapacity.createForHeap(loop, Runtime.getRuntime().maxMemory());
     feedRegions = new FeedRegions(state, topologies);
     state.addListener(this::startNextJob);
   }

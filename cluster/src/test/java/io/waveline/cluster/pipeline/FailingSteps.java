@@ -45,6 +45,7 @@ public final class FailingSteps {
   private final Set<SimulatedMachine> defectiveMachines = new HashSet<>();
 
   private final Set<SimulatedMachine> stalledMachines = new HashSet<>();
+  private final Map<SimulatedMachine, Integer> slowdowns = new HashMap<>();
   private int killCount;
   private long workerCostMs;
 
@@ -71,6 +72,11 @@ public final class FailingSteps {
 
   void stallWorkersOn(SimulatedMachine machine) {
     stalledMachines.add(machine);
+  }
+
+  /** Multiplies the time that each later worker takes on {@code machine}. */
+  void slowWorkersOn(SimulatedMachine machine, int factor) {
+    slowdowns.put(machine, factor);
   }
 
   void failAllWindowsOn(SimulatedMachine machine) {
@@ -109,7 +115,10 @@ public final class FailingSteps {
       @Override
       public WindowWorker createWorker(WindowContext context, CounterPool pool) {
         queriedWindows.add(context.startMs());
-        machine.chargeComputeTimeMs(stalledMachines.contains(machine) ? 200_000 : workerCostMs);
+        machine.chargeComputeTimeMs(
+            stalledMachines.contains(machine)
+                ? 200_000
+                : workerCostMs * slowdowns.getOrDefault(machine, 1));
         Mode mode = modesByWindow.get(context.startMs());
         boolean isKilled =
             mode == Mode.WORKER_IS_ALWAYS_KILLED

@@ -3,6 +3,7 @@ package io.waveline.cluster.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
@@ -65,6 +66,21 @@ class RouteCapacityTest {
     }
 
     assertThat(results).hasSize(40).containsOnly(CommandResult.ACCEPTED);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "known-36", message = "tables of three fifths of the heap")
+  void acceptsTablesThatNeedOverHalfOfTheHeap() {
+    RouteCapacity.Check check = createCheck(createBatch("a", TABLE_SIZE, 0));
+    RouteCapacity.Sizes sizes = RouteCapacity.measureSizes(history, 0, check);
+
+    RouteCapacity.createForHeap(
+            simulation.getMachine("small").start().loop(), sizes.growthBytes() * 5 / 3)
+        .finishCheck(check, sizes);
+
+    assertThat(results)
+        .as("tables of three fifths of the heap")
+        .containsExactly(CommandResult.ACCEPTED);
   }
 
   @Test
