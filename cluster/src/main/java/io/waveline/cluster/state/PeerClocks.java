@@ -11,14 +11,16 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Samples the wall clocks of a few members, so that a step of this node's clock is noticed. */
+/** Samples the wall clocks of the other members, so that a step of this node's clock is noticed. */
 public final class PeerClocks {
-  private static final int MAX_PEER_COUNT = 4;
+  private static final int MAX_PEER_COUNT = 32;
   private static final long SAMPLE_PERIOD_MS = 1_000;
   private static final long MAX_MEDIAN_SAMPLE_AGE_MS = 60_000;
 
@@ -61,12 +63,7 @@ public final class PeerClocks {
     }
     nextSampleMs = nowMs + SAMPLE_PERIOD_MS;
     peerIds =
-        membership.getMembers().stream()
-            .map(Member::id)
-            .filter(id -> id != messenger.getLocalId())
-            .sorted(Comparator.comparing(id -> !membership.isProbablyAlive(id)))
-            .limit(MAX_PEER_COUNT)
-            .toList();
+        selectPeerIds(membership.getMembers(), messenger.getLocalId(), membership::isProbablyAlive);
     samplesByPeer.keySet().retainAll(peerIds);
     pendingRequestCount = peerIds.size();
     for (int id : peerIds) {
@@ -141,6 +138,29 @@ public final class PeerClocks {
   boolean isMajorityBefore(long timeMs, long maxAgeMs) {
     return 2 * streamTimesMs(maxAgeMs).filter(clockMs -> clockMs < timeMs).count()
         > peerIds.size() + 1;
+  }
+
+  /**
+   * Returns all other members, or {@link #MAX_PEER_COUNT} live ones at even distances from this
+   * node. Each zone then has its share of the clocks, and each member its share of the requests.
+   */
+  static List<Integer> selectPeerIds(List<Member> members, int localId, IntPredicate isAlive) {
+    List<Integer> ids =
+        members.stream()
+            .filter(
+                member ->
+                    members.size() <= MAX_PEER_COUNT + 1
+                        || member.id() == localId
+                        || isAlive.test(member.id()))
+            .sorted(Comparator.comparing(Member::zone).thenComparing(Member::id))
+            .map(Member::id)
+            .toList();
+    int clockCount = Math.min(ids.size(), MAX_PEER_COUNT + 1);
+    int localIndex = Math.max(0, ids.indexOf(localId));
+    return IntStream.range(0, clockCount)
+        .mapToObj(index -> ids.get((localIndex + index * ids.size() / clockCount) % ids.size()))
+        .filter(id -> id != localId)
+        .toList();
   }
 
   private void addSample(int peerId, Sample sample) {

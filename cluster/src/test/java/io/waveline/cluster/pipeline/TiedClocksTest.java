@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.entry;
 import static org.assertj.core.api.Assertions.within;
 
 import io.waveline.cluster.state.CommandResult;
+import io.waveline.cluster.state.PeerClocks;
 import io.waveline.common.Windows;
 import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.consensus.peer.Channel;
@@ -33,6 +34,24 @@ class TiedClocksTest {
     long nowMs = getTimeMs();
 
     assertThat(submitWatermark(nowMs + 30_000)).isBetween(nowMs - 100, nowMs + 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 3", "9, 4", "15, 7"})
+  void minorityOfWrongClocksDecidesTheTimeOnNoNode(int nodeCount, int wrongCount) {
+    cluster = new PipelineCluster(nodeCount, 3, 64 << 20, PipelineCluster.RETENTION);
+    IntStream.range(0, wrongCount).forEach(id -> cluster.getMachine(id).jumpWallClock(120_000));
+    List<PeerClocks> clocks =
+        cluster.listRunningIds().stream()
+            .map(id -> cluster.getAnalyzer(id).getStateLog().getClocks())
+            .toList();
+
+    clocks.forEach(PeerClocks::requestSamples);
+    cluster.simulation.runFor(1_000);
+
+    assertThat(clocks)
+        .map(PeerClocks::estimateConfirmedTimeMs)
+        .allSatisfy(timeMs -> assertThat(timeMs).isBetween(getTimeMs() - 100, getTimeMs() + 100));
   }
 
   @Test

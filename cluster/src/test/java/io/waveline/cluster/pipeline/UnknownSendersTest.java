@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.protocol.Frame.Outcome;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two senders with backlogs find a history that knows neither, one after the other. */
+/** Two senders with backlogs find a cluster that does not know the second, one after the other. */
 final class UnknownSendersTest {
   private static final int END_WINDOW = 8;
 
@@ -40,6 +41,52 @@ final class UnknownSendersTest {
     cluster.simulation.runFor(60_000);
 
     assertBothBacklogsCount(cluster.startSender("first", 0, 1), 1, delayMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void countsTheBacklogOfASenderThatStartedDuringAnOutage(boolean isNodeRestarted) {
+    TestSender first = startLiveSender();
+    if (isNodeRestarted) {
+      cluster.getMachine(0).kill();
+    } else {
+      cluster.simulation.getMachine("first").pause();
+    }
+    cluster.simulation.runFor(35_000);
+    if (isNodeRestarted) {
+      cluster.startNode(0);
+      cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
+    } else {
+      cluster.simulation.getMachine("first").resume();
+    }
+
+    assertBothBacklogsCount(first, 1, 10_000);
+  }
+
+  @Test
+  void waitsForNoUnknownSenderAfterAShortFailure() {
+    TestSender sender = startLiveSender();
+    // Its heartbeats show that senders can reach the cluster.
+    cluster.simulation.runFor(60_000);
+    sender.sendWindows(1, 2);
+    assertThat(cluster.simulation.runUntil(sender::isResolved, 2_000)).isTrue();
+    cluster.getMachine(0).kill();
+    cluster.simulation.runFor(5_000);
+    cluster.startNode(0);
+    cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
+
+    sender.sendWindows(2, 3);
+
+    assertThat(cluster.simulation.runUntil(sender::isResolved, 8_000)).isTrue();
+  }
+
+  /** Returns a sender whose window 0 is published. */
+  private TestSender startLiveSender() {
+    TestSender sender = cluster.startSender("first", 0, 1);
+    sender.sender.setLiveWatermarkSource(() -> getWindowStartMs(1));
+    sender.sendWindows(0, 1);
+    cluster.waitUntil(sender::isResolved);
+    return sender;
   }
 
   private void assertBothBacklogsCount(TestSender first, int firstWindow, long delayMs) {

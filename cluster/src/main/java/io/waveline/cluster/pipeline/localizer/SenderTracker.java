@@ -132,7 +132,11 @@ public final class SenderTracker {
   private long routingChangeAgeMs;
 
   SenderTracker(long attempt, Collection<String> registeredIds, List<SenderDelay> senderDelays) {
-    this(attempt, registeredIds, senderDelays, DiscoveryTimer.Trigger.NONE);
+    this(
+        attempt,
+        registeredIds,
+        senderDelays,
+        new DiscoveryTimer(DiscoveryTimer.Trigger.NONE, senderDelays));
   }
 
   /** {@code registrations} are waited for although they have not been heard in this attempt. */
@@ -140,9 +144,9 @@ public final class SenderTracker {
       long attempt,
       Collection<String> registrations,
       List<SenderDelay> senderDelays,
-      DiscoveryTimer.Trigger discoveryTrigger) {
+      DiscoveryTimer discovery) {
     this.attempt = attempt;
-    discovery = new DiscoveryTimer(discoveryTrigger, senderDelays);
+    this.discovery = discovery;
     for (String registration : registrations) {
       Sender sender = senders.computeIfAbsent(parseSenderId(registration), _ -> new Sender());
       if (registration.endsWith(EXTENDED_SUFFIX)) {
@@ -325,11 +329,26 @@ public final class SenderTracker {
 
   /** Records {@code elapsedMs} in which the cluster could accept data. */
   void advanceGracePeriods(long elapsedMs) {
-    // A drained sender that is not past the open window waits for nobody.
-    if (senders.values().stream().anyMatch(sender -> sender.isLive() && !sender.isIdle)) {
+    if (hasInput()) {
       senders.values().forEach(sender -> sender.usedGraceMs += elapsedMs / sender.timeoutFactor);
+    }
+  }
+
+  /** Records {@code elapsedMs} for the wait for unknown senders, which need only a majority. */
+  void advanceDiscovery(long elapsedMs, boolean hasMajority) {
+    if (!hasMajority || senders.values().stream().noneMatch(Sender::isLive)) {
+      discovery.extendOutage(elapsedMs);
+      return;
+    }
+    discovery.endOutage();
+    if (hasInput()) {
       discovery.advanceTime(elapsedMs);
     }
+  }
+
+  /** A drained sender that is not past the open window waits for nobody. */
+  private boolean hasInput() {
+    return senders.values().stream().anyMatch(sender -> sender.isLive() && !sender.isIdle);
   }
 
   /**

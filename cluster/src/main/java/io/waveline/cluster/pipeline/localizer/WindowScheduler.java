@@ -85,7 +85,8 @@ public final class WindowScheduler {
             assignment.attempt(),
             state.getSenders(),
             RouteFeedTimer.selectSenderDelays(assignment.senderDelays()),
-            DiscoveryTimer.selectTrigger(state));
+            DiscoveryTimer.createTimer(
+                state, assignment.senderDelays(), DrainTimer.getClusterTimeMs(services)));
     this.drains = new DrainTimer(services);
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
     this.speeds = new SpeedComparison(services, root, assignment.attempt());
@@ -140,6 +141,7 @@ public final class WindowScheduler {
   public void onTick() {
     ageMs += TICK_MS;
     senders.advanceTime(TICK_MS);
+    senders.advanceDiscovery(TICK_MS, services.membership().isReady());
     long startMs = findOpenWindowMs();
     routeFeeds.onTick(startMs);
     drains.onTick();

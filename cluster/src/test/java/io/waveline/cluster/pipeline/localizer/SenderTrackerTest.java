@@ -38,10 +38,15 @@ class SenderTrackerTest {
   void waitForUnknownSendersEndsAlthoughEachAttemptIsShort() {
     List<SenderDelay> delays = List.of();
     for (long elapsedMs = 0; elapsedMs <= DiscoveryTimer.TIMEOUT_MS; elapsedMs += 1_000) {
-      tracker = new SenderTracker(ATTEMPT, List.of("1"), delays, DiscoveryTimer.Trigger.ANY_INPUT);
+      tracker =
+          new SenderTracker(
+              ATTEMPT,
+              List.of("1"),
+              delays,
+              new DiscoveryTimer(DiscoveryTimer.Trigger.ANY_INPUT, delays));
       sendHeartbeat(1, 10_000, SenderState.ACTIVE);
       assertThat(tracker.isDelivered(5_000)).isEqualTo(elapsedMs == DiscoveryTimer.TIMEOUT_MS);
-      tracker.advanceGracePeriods(1_000);
+      tracker.advanceDiscovery(1_000, /* hasMajority= */ true);
       delays = tracker.listSenderDelays();
     }
   }
