@@ -80,6 +80,21 @@ final class UnknownSendersTest {
     assertThat(cluster.simulation.runUntil(sender::isResolved, 8_000)).isTrue();
   }
 
+  @Test
+  void publishesAlthoughTheOnlySenderIsHeardOnlyBriefly() {
+    TestSender sender = startLiveSender();
+
+    for (int round = 0; round < 2; round++) {
+      cluster.simulation.getMachine("first").pause();
+      cluster.simulation.runFor(25_000);
+      cluster.simulation.getMachine("first").resume();
+      sender.sendWindows(1 + round, 2 + round);
+      cluster.simulation.runFor(8_000);
+    }
+
+    assertThat(sender.isResolved()).isTrue();
+  }
+
   /** Returns a sender whose window 0 is published. */
   private TestSender startLiveSender() {
     TestSender sender = cluster.startSender("first", 0, 1);

@@ -85,7 +85,8 @@ final class DiscoveryTimer {
     outageMs += durationMs;
     if (outageMs >= MIN_OUTAGE_MS) {
       trigger = trigger == Trigger.NONE ? Trigger.LIVE_INPUT : trigger;
-      elapsedMs = 0;
+      // An unfinished wait continues, so that repeated outages cannot extend it forever.
+      elapsedMs = elapsedMs < TIMEOUT_MS ? elapsedMs : 0;
     }
   }
 
