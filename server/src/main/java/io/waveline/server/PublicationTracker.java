@@ -38,7 +38,7 @@ public final class PublicationTracker {
     return analyzer.getPipeline().getStatistics().senderConnectionCount() > 0;
   }
 
-  /** Returns the median of the wall clocks of this node and a few peers. */
+  /** Returns the median of the wall clocks of this node and its peers. */
   public long getClusterTimeMs() {
     return analyzer.getStateLog().getClocks().estimateMedianMs(nextWindowStartMs);
   }

@@ -18,10 +18,14 @@ final class DrainTimer {
 
   /**
    * Returns the time for a commit. Requests bear the median of the analyzers' clocks, so one wrong
-   * clock must not decide their timeouts or the expiry of their grants.
+   * clock must not decide their timeouts or the expiry of their grants. A tie is broken as for a
+   * request.
    */
   static long getClusterTimeMs(NodeServices services) {
-    return services.stateLog().getClocks().estimateMedianMs(services.loop().getWallClockMs());
+    return services
+        .stateLog()
+        .getClocks()
+        .estimateMedianMs(services.state().getNextWindowStartMs());
   }
 
   void onTick() {
