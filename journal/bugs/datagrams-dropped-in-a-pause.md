@@ -15,3 +15,7 @@ had 128 MiB with the kernel's overhead. That is 0.3 s at 3.9M records/s, and les
 those datagrams. The window was incomplete, and reported 108,115 missing records: the gap, and a forecast of the last second that the burst had raised. The windows before and after it
 were whole. `TrueCoverageTest.reportsEachRecordOfABurstThatASocketDrops` checks that the reported loss is at least the dropped records for IPFIX, NetFlow v5 and sFlow. The first run
 cannot be repeated, so its cause stays probable.
+
+**Where an overflow shows.** The metric has every dropped datagram: `UdpReceiverTest.countsEachDatagramOfAnOverflowAsReadOrDropped` overflows a real socket, and the read and the dropped
+datagrams add up to the sent ones. Coverage has those that a later datagram of the same window follows. A drop at a window's end leaves no gap in it, and counts only if it leaves a
+[dip](last-second-cut.md). `TrueCoverageTest.statusIsRightWhenASocketDropsTheLastDatagramsOfAWindow` checks that 1% leaves the window complete, and that 7.5% does not.

@@ -8,4 +8,9 @@
 
 **Fix.** In NetFlow v9, an uptime that began in the pause shows the reboot whatever the numbers. `StaleTemplateTest.netflow9RebootIsNoWrapAlthoughItsNumbersFitOne` failed before.
 
-**Open.** IPFIX has no uptime in its header, so its bytes equal those of a short counter that wraps during a pause. Taking that for a reboot would bring back recount-2.
+**Fix for IPFIX.** Its header has no uptime. A wrap must now lead from one message of the stream to the next: the step may exceed the records that fit into those messages by at most 16.
+`CounterWraps` follows the stream, so a template that pauses during the wrap stays valid. `ipfixRebootJustBelowAPowerOfTwoIsNoWrap` failed before, and `wrapInThePauseOfOneTemplateIsNoRestart` checks the other side.
+
+**Undecidable.** A reboot within one message of a power of two has the numbers of a wrap. If its changed template is lost too, that is [known-11](known-11-missed-template.md).
+
+**Cost.** If datagrams are lost at a wrap and a template's data pauses there, it decodes nothing until its next refresh.

@@ -10,11 +10,17 @@ window whose few gaps had a mean of over 24 messages was taken for numbers with 
 
 **Fix.** An overlap refutes a rule that counts records, and now outweighs ten of its matches in later windows too. One small gap in a window shows loss, and so does an earlier step of 1, unless the mean gap is clearly larger ([recount-3](recount-3-irregular-numbers-count-as-loss.md)).
 
-**What remains.** Four of 900 such scenarios still have a complete window at a true 0.86 to 0.89, all with 95% loss or more. Where no two NetFlow v9 datagrams have been consecutive,
-the same bytes come from an exporter that numbers its records and loses a third as many. A window with four IPFIX messages and only large gaps is still taken for irregular numbers,
-although earlier windows had small gaps; remembering those needs a further field for each stream, and was not tried.
-`statusIsRightIfNoTwoDatagramsHaveEverBeenConsecutive` is expected to fail.
+**Second fix.** Five of 900 such scenarios still had a complete window at a true 0.86 to 0.89, for three reasons.
 
-**Test.** `TrueCoverageTest.statusIsRightWithHeavyLossFromTheStart`, and seed 30,837 of the scenarios that once failed.
+| Cause | Fix |
+| --- | --- |
+| Two chance matches made NetFlow v9 count records | That rule must match a fifth of the recent pairs of datagrams |
+| A few large gaps passed for irregular numbers | Gaps count if their sum is at most four times the records of the average stream |
+| The few delivered datagrams were small by chance | If over four are lost for each one that arrives, their size is drawn toward the fabric's mean |
 
-**Cost.** An exporter whose numbers follow no rule has its gaps counted as loss in more windows.
+**Undecidable.** A switch that loses nearly everything, and is far busier than all others, delivers the same numbers as one with [random steps](recount-3-irregular-numbers-count-as-loss.md).
+Its gaps do not count, and `doctor` names it.
+
+**Test.** `TrueCoverageTest.statusIsRightWithHeavyLossFromTheStart`, `statusIsRightIfNoTwoDatagramsHaveEverBeenConsecutive`, and seed 30,837 of the scenarios that once failed.
+
+**Cost.** An exporter whose numbers follow no rule has its gaps counted as loss in more windows, above all if it is quiet. A NetFlow v9 switch that numbers records and loses over 80% has its loss overstated.

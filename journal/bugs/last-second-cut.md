@@ -11,11 +11,21 @@ Records that a gap placed in the last second were also taken out of the evidence
 **Fix.** A shortfall of over a quarter of the second decides the window's status, so three standard deviations suffice for it. The shortfall of the delivered records
 is tested too.
 
-**Undecidable.** No number shows a cut before the next window. A cut that leaves a dip of under a quarter delivers the same messages as traffic that falls by chance, whose
-true coverage is 1.0. `statusIsRightWhenChanceHidesACutInTheLastSecond` has such a dip at a true 0.928, and is expected to fail. In seed 30,006, four switches
-are cut off at different times of the last two seconds, and two windows are complete at a true 0.92 to 0.93.
+**Second fix.** A switch with a short timer sends one datagram at each tick, whatever its traffic is. If that number has been steady, two or more missing datagrams
+count, even where the noise of their sizes hides the dip. A switch that is silent throughout the last second now also counts as evidence for its peers. With timers of 1 s and half
+of the switches cut off, none of 40 seeds has a wrong window, instead of 8. `statusIsRightWhenChanceHidesACutInTheLastSecond` passes.
+
+**Undecidable.** No number shows a cut before the next window. These switches, which fill their datagrams, deliver the same bytes up to the window's end:
+
+| Traffic in the last second | Export | True coverage |
+| --- | --- | --- |
+| Twice the usual | Cut in the middle of that second | 0.83 |
+| The usual | Whole | 1.0 |
+
+Waveline takes a last second that is under a quarter short for whole, since the other choice would leave no window complete. The next window shows the gap or the silence.
 
 **Test.** `TrueCoverageTest.statusIsRightWhenHalfOfTheAgentsAreCutOffInTheLastSecond`, and seed 10,529 with bursty ports. All of the 300 seeds now pass.
+`BurstCoverageTest.statusIsRightWhenARiseHidesACutOfSlowTimers` is an expected failure.
 
 **Cost.** Traffic that fluctuates by over a quarter from second to second makes more windows incomplete. Of 2,000 fresh random scenarios, one had a wrong status: in
 seed 40,606, a real cut and a chance dip together gave 0.946 at a true 0.973. On two captures of real TCP and seven simulated datasets, 34 of 744 windows were incomplete, both before

@@ -12,5 +12,20 @@ seconds that other sources have shown still count.
 **Test.** `BurstCoverageTest.countsTheFlushesThatRacksMissInANewCluster` and `windowsOfANewClusterAreCompleteWithoutLoss`.
 
 **Cost.** A new rack that becomes idle, or whose flush first slips into the next window, counts as silent, as an older rack does. With a 10 s timer and 300 ms of
-jitter, 16 instead of 11 of 280 windows without loss were incomplete; seven other timers and jitters were unchanged. A flush that spans two seconds, or a
-timer that does not divide 10 s, keeps the priors.
+jitter, 16 instead of 11 of 280 windows without loss were incomplete; seven other timers and jitters were unchanged.
+
+## Other timers
+
+**Symptom.** The bug was not confined to a new cluster. With timers of 3, 4 or 7 s, three racks that were cut off from second 20 or 50 on left windows complete in all 72 seeds. With 300 ms of jitter
+on a timer of 5 or 10 s, 42 of 48 seeds had a wrong window.
+
+**Cause.** The model knew only the phases of a 10 s cycle. Such a timer is active in each phase only sometimes, so no silence was improbable.
+
+**Fix.** `FlushTimer` learns the interval between a source's flushes. It predicts the flushes where the phases cannot, and gives the second by which the next one must have begun. A flush that is
+merely late no longer resets the model. None of those 72 seeds has a wrong window now.
+
+**Undecidable.** A flush that is due in a window's last second and does not arrive is lost, or late. It counts as lost until that timer has shown jitter, and as late from then on.
+
+**Test.** `BurstCoverageTest.statusIsRightWhenRacksMissFlushesOfAnyTimer`.
+
+**Cost.** In a small fabric, a rack's first slip into the next window makes one window incomplete. The section `exporter_activity` has version 4, with 1 more byte for a source that never pauses and 17 for one with a timer.

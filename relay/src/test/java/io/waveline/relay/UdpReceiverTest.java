@@ -80,6 +80,32 @@ class UdpReceiverTest {
     }
   }
 
+  /** The socket holds at most 2,237 of these datagrams, and the queue only two blocks. */
+  @Test
+  void countsEachDatagramOfAnOverflowAsReadOrDropped() throws IOException, InterruptedException {
+    int sentCount = 2_500;
+    try (UdpReceiver receiver = new UdpReceiver(List.of(new Endpoint("127.0.0.1", 0)), 0, 0);
+        DatagramChannel exporter = DatagramChannel.open()) {
+      exporter.connect(receiver.getEndpoints().getFirst().toSocketAddress());
+      ByteBuffer payload = ByteBuffer.allocate(60_000);
+      for (int index = 0; index < sentCount; index++) {
+        exporter.write(payload.clear());
+      }
+
+      long readCount = 0;
+      for (int round = 0; round < sentCount; round++) {
+        receiver.receiveBlocks();
+        for (DatagramBlock block : receiver.drainBlocks()) {
+          while (block.readNext() != null) {
+            readCount++;
+          }
+        }
+      }
+      assertThat(readCount).isBetween(1L, sentCount - 1L);
+      assertThat(receiver.readDropCount()).isEqualTo(sentCount - readCount);
+    }
+  }
+
   @Test
   void givesADatagramOnlyATokenThatPrecedesItsArrival() throws IOException, InterruptedException {
     try (UdpReceiver receiver =

@@ -219,7 +219,7 @@ class BurstCoverageTest {
     assertStatusIsRight();
   }
 
-  /** With one tick a second, a dip of the traffic delivers the same datagrams as a cut. */
+  /** With one tick a second, a switch's dip of the traffic delivers the same datagrams as a cut. */
   @Test
   @ExpectedFailure(bug = "final-4", message = "[\"13: 0.93")
   void windowsAreCompleteIfTheTrafficOfSlowTimersVaries() throws MalformedDatagramException {

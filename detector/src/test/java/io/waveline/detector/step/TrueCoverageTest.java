@@ -268,6 +268,25 @@ class TrueCoverageTest {
         .isBetween((long) FULL_SIZE * lostCount, 6L * FULL_SIZE * lostCount / 5);
   }
 
+  /** No gap shows the datagrams that a socket drops at a window's end, but many leave a dip. */
+  @ParameterizedTest
+  @CsvSource({"10, COMPLETE", "75, INCOMPLETE", "250, INCOMPLETE"})
+  void statusIsRightWhenASocketDropsTheLastDatagramsOfAWindow(
+      int lostCount, WindowLine.Status expectedStatus) throws MalformedDatagramException {
+    StarFabric fabric = new StarFabric(2);
+    WireExporter exporter = new WireExporter(Format.IPFIX, 0, 1, START_MS, new Random(1));
+    deliverDatagram(exporter.encodeDatagram(START_MS, 0), 0, START_MS, 0);
+    for (int index = 0; index < 1_000 - lostCount; index++) {
+      long timeMs = START_MS + 5L * index;
+      deliverDatagram(exporter.encodeDatagram(timeMs, FULL_SIZE), 0, timeMs, 0);
+    }
+
+    WindowResult result =
+        WindowAnalyzer.analyze(fabric.createContext(0, fabric), new byte[0], messages);
+
+    assertThat(result.verdict().window().status()).isEqualTo(expectedStatus);
+  }
+
   /** The datagrams that only one relay missed say nothing of the size of the lost ones. */
   @Test
   void statusIsRightWhenBothRelaysBeginToLoseTheFullDatagrams() throws MalformedDatagramException {
