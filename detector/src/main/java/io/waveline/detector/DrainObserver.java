@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Observes the open drains in a concluded window. It changes nothing of the detector's state. */
 final class DrainObserver {
+  /** With the three windows of a drain's transition, these are the six that end an alarm. */
+  private static final int MIN_QUIET_WINDOW_COUNT = 4;
+
   private final Observation observation;
   private final Topology topology;
   private final Lifecycle lifecycle;
@@ -251,12 +254,13 @@ final class DrainObserver {
     if (!topology.isRedundantLink(link)) {
       return Service.IN_SERVICE;
     }
-    if (lifecycle.isOutOfService(link)) {
-      return Service.OUT_OF_SERVICE;
+    Service service =
+        lifecycle.isOutOfService(link) ? Service.OUT_OF_SERVICE : cables.observeService(link);
+    if (service == Service.IN_SERVICE
+        || !lifecycle.hasRecentlyHarmedFlows(link, MIN_QUIET_WINDOW_COUNT)) {
+      return service;
     }
-    // A blackhole can leave a direction without records, but a drained cable harms no flows.
-    return isFaultConfirmed(topology.getLinkId(link))
-        ? Service.IN_SERVICE
-        : cables.observeService(link);
+    // A blackhole can leave a cable without records too.
+    return isFaultConfirmed(topology.getLinkId(link)) ? Service.IN_SERVICE : Service.UNKNOWN;
   }
 }

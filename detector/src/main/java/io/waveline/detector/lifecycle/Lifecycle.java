@@ -245,6 +245,18 @@ public final class Lifecycle {
     return watchlist.hasOpenAlarm(link) || advisedLinks.get(link);
   }
 
+  /**
+   * Returns whether {@code link} has an alarm, has harmed flows in the latest {@code windowCount}
+   * windows, and has no port that is down.
+   */
+  public boolean hasRecentlyHarmedFlows(int link, int windowCount) {
+    WindowEvidence evidence = evidenceByLink.get(link);
+    return evidence != null
+        && watchlist.hasOpenAlarm(link)
+        && evidence.candidate.countQuietWindows() < windowCount
+        && !watchlist.describePorts(link, topology).isDown();
+  }
+
   /** Returns whether {@code link} has an alarm, or an advisory with only {@code parallelLinks}. */
   public boolean isLocated(int link, IntStream parallelLinks) {
     BitSet allowedLinks = new BitSet();
