@@ -15,7 +15,7 @@ Found by an independent model with its own workloads: 411 of 430 clear faults an
   retransmission and at other times, it now gets the advisory. That names 3 of 5 such recorded faults, and none of 559 recorded episodes of other events with blocked flows. The test is `ShortOutagesTest`.
 
 **Tried and left out.** A busy link's sample of 1,280 flows covers 30 s, so the evidence of rare slow flows stops growing (`BusyHostTest`). Sampling fewer healthy flows after 30 s passed that test,
-and gave four more faults of 18 paired runs an alarm, but lost the advisory of `spread-fault:9440070256`. It is untried on host links alone. Keeping a slowly rising score from expiring named one more fault, and gave two
+and gave four more faults of 18 paired runs an alarm, but lost the advisory of `spread-fault:9440070256`. On host links alone it also passes that test. In 12 fresh paired runs with 96 faults on host links, half of them blackholes of 1% to 10%, and 660 other events, it named 18 faults instead of 17, with as many alarms and no false one. That does not justify changing the sample of nearly every suspected host, so it was left out again. Keeping a slowly rising score from expiring named one more fault, and gave two
 drifting hosts an advisory.
 
 50 runs of `operations`, `congested-link`, `few-flows`, `through-acks`, `loss` and `latency` from seed 610,000 had 291 clear and marginal faults. At 41da501f, 19 had no new alarm or advisory:
