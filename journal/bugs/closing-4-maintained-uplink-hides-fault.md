@@ -7,13 +7,13 @@
 **Cause.** The stalled flows' ACKs may cross L99. A rival is cleared by the rate among the flows whose data certainly crosses it, and the maintenance excluded exactly those. The bound of L99's rate was therefore 1, against about 0.1 for the other rivals.
 
 **Fix.** The excluded flows still count on no other link, but workers now count them and their outliers on the link in maintenance (`MaintainedFlows`). `MaintainedRateBound` limits that link's fitted rates, and its rate as a rival, to theirs plus two standard errors. A link that has lost its traffic, or has no such flows, has no bound.
-Bounding only its rate as a rival was not enough: beside an aggregation switch in maintenance, a flapping uplink stayed tied.
+Bounding only its rate as a rival was not enough: beside an aggregation switch in maintenance, a flapping uplink stayed tied. With the standard errors of the mild outliers in the rival's rate, so did a blackhole of a tenth of the flows.
 
 **Result.** The reported faults get their alarm after 10 s. Random runs had a link or switch in maintenance, and a fault on it, beside it or both. In 120 such runs with dual-homed hosts, opaque hashes or unreported members, 90 of them with a fault on the maintained part, there was no false alarm before or after the fix,
-and the same single false advisory. In 100 other runs, 7 faults were not named before the fix, and 2 without the maintenance. Four of the five that the maintenance hid now get an alarm.
+and the same single false advisory. In 100 other runs, 7 faults were not named before the fix, and 2 without the maintenance. All five that the maintenance hid now get an alarm. Another 48 runs with a weak fault on the maintained link raised nothing.
 
-**What remains.** The fifth blocks a tenth of the flows, and has too few of them for the bound of one window. A fault beside a link in maintenance that is itself impaired can still be hidden, as in 4 of 30 runs. Two links that a maintenance leaves in series get a `link_set`.
+**What remains.** A fault beside a link in maintenance that is itself impaired can still be hidden, as in 4 of 30 runs. Two links that a maintenance leaves in series get a `link_set`.
 
-**Test.** `PlannedWorkTest.uplinkInMaintenanceExplainsOnlyItsOwnFaults`.
+**Tests.** `PlannedWorkTest.uplinkInMaintenanceExplainsOnlyItsOwnFaults` and `MaintainedRateBoundTest`.
 
 **Cost.** Up to ten counters for each link in maintenance in a worker's summary.

@@ -65,7 +65,9 @@ public final class Explainer {
       evidence.isPresumedCause =
           evidence.isMaintained && MaintenanceTies.hasLostTraffic(evidence.link, observation);
       if (evidence.isMaintained && !evidence.isPresumedCause) {
-        evidence.maintainedBound = new MaintainedRateBound(evidence, observation.maintainedFlows());
+        evidence.maintainedBound =
+            new MaintainedRateBound(
+                evidence.link, evidence.listBandRates(), observation.maintainedFlows());
       }
       for (int band = 0; band < BAND_COUNT; band++) {
         int hashLimit =

@@ -17,10 +17,11 @@ final class MaintainedRateBound {
   private final double[] flowCounts = new double[2];
   private final double[] nullRates;
 
-  MaintainedRateBound(WindowEvidence evidence, MaintainedFlows flows) {
-    nullRates = evidence.listBandRates();
+  /** {@code nullRates} are by band. */
+  MaintainedRateBound(int link, double[] nullRates, MaintainedFlows flows) {
+    this.nullRates = nullRates;
     for (int direction = 0; direction < 2; direction++) {
-      int directedLink = 2 * evidence.link + direction;
+      int directedLink = 2 * link + direction;
       flowCounts[direction] = flows.getTestedCount(directedLink);
       for (int band = 0; band < BAND_COUNT; band++) {
         double rate =
@@ -30,8 +31,17 @@ final class MaintainedRateBound {
     }
   }
 
+  /**
+   * Returns the bound for all bands of {@code direction} as a rival. Like that of any other rival
+   * it allows no error for mild outliers, whose chance variation exceeds the rate of a weak fault.
+   */
+  double computeRivalRate(int direction) {
+    return computeMaxRate(direction, Severity.MEDIUM)
+        + WindowEvidence.CAUSE_RATE_FACTOR * excessRates[Cells.getCell(direction, Severity.MILD)];
+  }
+
   /** Returns the bound for the bands from {@code firstBand} on. Without flows there is none. */
-  double computeMaxRate(int direction, int firstBand) {
+  private double computeMaxRate(int direction, int firstBand) {
     return flowCounts[direction] == 0
         ? Double.POSITIVE_INFINITY
         : AckRateBound.computeMaxRate(

@@ -150,9 +150,7 @@ final class OpaqueExposures {
     if (alternative.maintainedBound != null) {
       for (int direction = 0; direction < 2; direction++) {
         rates[direction] =
-            Math.min(
-                rates[direction],
-                alternative.maintainedBound.computeMaxRate(direction, Severity.MILD));
+            Math.min(rates[direction], alternative.maintainedBound.computeRivalRate(direction));
       }
     }
     return rates;
