@@ -15,7 +15,10 @@ is tested too.
 count, even where the noise of their sizes hides the dip. A switch that is silent throughout the last second now also counts as evidence for its peers. With timers of 1 s and half
 of the switches cut off, none of 40 seeds has a wrong window, instead of 8. `statusIsRightWhenChanceHidesACutInTheLastSecond` passes.
 
-**Undecidable.** No number shows a cut before the next window. These switches, which fill their datagrams, deliver the same bytes up to the window's end:
+sFlow's capture times have milliseconds, so `TrailingSilence` counts an agent's silence at the window's end if it is clearly longer than its others. With traffic that varies by 30%,
+3 of 80 cut windows are complete instead of 29, and no further window without loss is incomplete.
+
+**Undecidable.** No number shows a cut before the next window, and NetFlow and IPFIX state whole seconds. These switches, which fill their datagrams, deliver the same bytes up to the window's end:
 
 | Traffic in the last second | Export | True coverage |
 | --- | --- | --- |
@@ -23,6 +26,7 @@ of the switches cut off, none of 40 seeds has a wrong window, instead of 8. `sta
 | The usual | Whole | 1.0 |
 
 Waveline takes a last second that is under a quarter short for whole, since the other choice would leave no window complete. The next window shows the gap or the silence.
+The ticks of timers of 1 s could be summed over the peers, which would show some further cuts. That was not built, because a rise of the traffic also removes the ticks of an exporter that restarts its timer with each datagram.
 
 **Test.** `TrueCoverageTest.statusIsRightWhenHalfOfTheAgentsAreCutOffInTheLastSecond`, and seed 10,529 with bursty ports. All of the 300 seeds now pass.
 `BurstCoverageTest.statusIsRightWhenARiseHidesACutOfSlowTimers` is an expected failure.

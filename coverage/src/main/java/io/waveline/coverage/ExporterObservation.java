@@ -79,8 +79,8 @@ final class ExporterObservation {
   /** Whether a stream with records lacks {@link StreamTally#hasWholeLastSecond}. */
   boolean mayBeTruncated;
 
-  /** The records of the {@link MessageSizes#countMissedTicks missed ticks}. */
-  double missedTickRecords;
+  /** See {@link StreamTally#estimateAbsentRecords}. */
+  double absentMessageRecords;
 
   /** Whether the source has missed a flush, so that even a short leading gap is an outage. */
   boolean hasMissedFlush;

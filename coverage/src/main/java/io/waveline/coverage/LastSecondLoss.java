@@ -131,16 +131,16 @@ final class LastSecondLoss {
                       && !isEndOfSurge(volumes.get(index), member.model().baseVolume)));
       if (!isEndOfSurge(total, baseVolume)
           && !isEndOfSurge(volumes.get(index), member.model().baseVolume)) {
-        addMissedTicks(member.observation());
+        addAbsentMessages(member.observation());
       }
     }
   }
 
-  /** The number of a timer's messages shows a cut that the noise of their sizes hides. */
-  private static void addMissedTicks(ExporterObservation observation) {
-    double records = observation.missedTickRecords - observation.gapRecords[LAST_SECOND];
+  /** The number and the times of the messages show a cut that the noise of the volume hides. */
+  private static void addAbsentMessages(ExporterObservation observation) {
+    double records = observation.absentMessageRecords - observation.gapRecords[LAST_SECOND];
     if (records > (observation.isTruncated ? observation.lastSecondShortfall : 0)
-        && observation.missedTickRecords > 0) {
+        && observation.absentMessageRecords > 0) {
       observation.lastSecondShortfall = records;
       observation.isTruncated = true;
     }

@@ -169,8 +169,7 @@ final class StreamModel {
     if (tally.activeMessageCount > 0) {
       lastRecordSecond = tally.getLastActiveSecond();
       observation.mayBeTruncated |= !tally.hasWholeLastSecond;
-      observation.missedTickRecords +=
-          (double) tally.sizes.countMissedTicks() * tally.recordCount / tally.activeMessageCount;
+      observation.absentMessageRecords += tally.estimateAbsentRecords();
       observation.endsWithFullMessage |=
           lastSize >= Math.max(2, tally.recordCount / tally.activeMessageCount);
       recordWindowCount = Math.min(ESTABLISHED_WINDOW_COUNT, recordWindowCount + 1);

@@ -2,6 +2,7 @@ package io.waveline.coverage;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.SampleGap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -87,6 +88,9 @@ public final class StreamTally {
    */
   boolean hasWholeLastSecond;
 
+  /** The result of {@link TrailingSilence#measureUnusualMs}. */
+  private int trailingSilenceMs;
+
   final MessageSizes sizes = new MessageSizes();
 
   final int[] recordsBySecond = new int[ActivityModel.WINDOW_SECONDS];
@@ -150,6 +154,18 @@ public final class StreamTally {
 
   public void addProvenLostSamples(long sampleCount) {
     provenLostSampleCount += sampleCount;
+  }
+
+  public void setTrailingSilence(TrailingSilence silence) {
+    trailingSilenceMs = silence.measureUnusualMs();
+  }
+
+  /** Returns the records of the messages that are absent from the end of the window. */
+  double estimateAbsentRecords() {
+    return (double) recordCount
+        * Math.max(
+            (double) sizes.countMissedTicks() / activeMessageCount,
+            trailingSilenceMs / (1.0 + Windows.LENGTH_MS - trailingSilenceMs));
   }
 
   double getGapDatagrams() {
@@ -408,6 +424,8 @@ public final class StreamTally {
           sum.recordsBySecond,
           second -> sum.recordsBySecond[second] + tally.recordsBySecond[second]);
     }
+    sum.trailingSilenceMs =
+        tallies.stream().mapToInt(tally -> tally.trailingSilenceMs).min().orElseThrow();
     sum.hasWholeLastSecond = tallies.stream().allMatch(tally -> tally.hasWholeLastSecond);
     if (tallies.size() > 1) {
       int origin = sum.runs.getFirst().firstSequence();
@@ -453,6 +471,7 @@ public final class StreamTally {
         .writeList(runs, MessageRun::writeTo)
         .writeList(counters, CounterTally::writeTo);
     sizes.writeTo(writer);
+    writer.writeVarLong(trailingSilenceMs);
     for (int count : matchCounts) {
       writer.writeVarLong(count);
     }
@@ -482,6 +501,7 @@ public final class StreamTally {
       tally.counters.add(CounterTally.readFrom(reader));
     }
     tally.sizes.readState(reader);
+    tally.trailingSilenceMs = reader.readVarInt();
     for (int code = 0; code < SequenceRule.COUNT; code++) {
       tally.matchCounts[code] = reader.readVarInt();
     }

@@ -6,6 +6,7 @@ import io.waveline.common.Windows;
 import io.waveline.coverage.RemoteRecords;
 import io.waveline.coverage.StreamKey;
 import io.waveline.coverage.StreamTally;
+import io.waveline.coverage.TrailingSilence;
 import io.waveline.detector.step.AgentLeases.Novelty;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowMessage;
@@ -129,11 +130,15 @@ final class Deduplicator {
       SampleSequences samples = history.decodeSamples(domain.key);
       IntOpenHashSet countedIndexes = new IntOpenHashSet();
       long refusedRecordCount = 0;
+      TrailingSilence silence = new TrailingSilence();
       for (int position = 0; position < indexes.length; position++) {
         FlowMessage message = getMessage(indexes[position]);
         if (novelties[position] == Novelty.NEW) {
           countedIndexes.add(indexes[position]);
           samples.addDatagram(message);
+          if (message.getRecordCount() > 0) {
+            silence.addDatagram(message.getExportTimeMs() - context.startMs());
+          }
           sflowMessages.addMessage(message, domain.exporterSwitch);
         } else {
           sum = addHash(sum, message, -1);
@@ -154,6 +159,7 @@ final class Deduplicator {
       // An sFlow domain has at most one tally.
       for (StreamTally tally : domain.computeTallies(countedIndexes::contains)) {
         tally.addRefusedRecords(refusedRecordCount);
+        tally.setTrailingSilence(silence);
         samples.finishWindow(tally);
         tallies.add(tally);
       }

@@ -186,6 +186,8 @@ class BurstCoverageTest {
     "IPFIX, 50, 200, 0.3, 0, 0, 100",
     "IPFIX, 200, 200, 0.3, 0, 0, 104",
     "SFLOW, 50, 100, 0.3, 0, 0, 100",
+    "SFLOW, 120, 1000, 0.3, 0, 16, 103",
+    "SFLOW, 50, 250, 0.3, 0.01, 12, 102",
     "IPFIX, 50, 1000, 0, 0, 8, 108"
   })
   void statusIsRightWhenTheTrafficOfAllSwitchesVaries(

@@ -3,6 +3,7 @@ package io.waveline.detector.step;
 import static io.waveline.window.StarFabric.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.offline.WindowAnalyzer;
 import io.waveline.detector.step.WireExporter.Format;
 import io.waveline.detector.step.WireExporter.Variant;
@@ -342,6 +343,13 @@ class TrueCoverageTest {
   @Test
   void statusIsRightIfNoTwoDatagramsHaveEverBeenConsecutive() throws MalformedDatagramException {
     statusIsRightWithHeavyLossFromTheStart(20_699);
+  }
+
+  /** Two agents drop 90% of the samples of 48 ports, whose first counters are only baselines. */
+  @Test
+  @ExpectedFailure(bug = "first-drops", message = "2: 0.96")
+  void statusIsRightBeforeMostPortsHaveStatedTheirDropsTwice() throws MalformedDatagramException {
+    statusIsRightInARandomScenario(50_179);
   }
 
   /** The ports that recur first after a gap have no larger share of it than the others. */
