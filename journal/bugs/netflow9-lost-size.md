@@ -10,6 +10,8 @@
 their number. And the first two datagrams of a gap resemble the one before it, because full datagrams come in bursts. That estimate is signed and is used only if its sum
 over all streams is positive; taking the larger size for each stream gave 0.773 at a true 0.803 under random loss.
 
+Of those 40 seeds, none and 9 have a wrong window now.
+
 A first version of `LargeMessageLoss` compared the full datagrams with all emitted ones instead of the delivered ones, and overrode the numbers of sFlow's samples. It made windows incomplete in 28 of 1,000 random scenarios.
 
 The first example, seed 2,217, also had bursts of loss in the window's last second. The fix of [last-second-cut](last-second-cut.md) counts those.

@@ -26,6 +26,9 @@ merely late no longer resets the model. None of those 72 seeds has a wrong windo
 
 **Undecidable.** A flush that is due in a window's last second and does not arrive is lost, or late. It counts as lost until that timer has shown jitter, and as late from then on.
 
-**Test.** `BurstCoverageTest.statusIsRightWhenRacksMissFlushesOfAnyTimer`.
+**Open.** If the flushes of a 10 s timer last 1.5 s, 24 seeds with an outage have 5 complete windows below a true 0.93, instead of 10. Of those, the 12 seeds of an older cluster have 4 instead of 1.
+The probable cause is that the model has one volume for all seconds of a flush, although the first and the last are partial.
 
-**Cost.** In a small fabric, a rack's first slip into the next window makes one window incomplete. The section `exporter_activity` has version 4, with 1 more byte for a source that never pauses and 17 for one with a timer.
+**Test.** `BurstCoverageTest.statusIsRightWhenRacksMissFlushesOfAnyTimer`. `statusIsRightWhenRacksMissPacedFlushes` is an expected failure.
+
+**Cost.** In a small fabric, a rack's first slip into the next window makes one window incomplete. With a 10 s timer and 300 ms of jitter, that is 10 instead of 5 of 168 windows without loss. The section `exporter_activity` has version 4, with 1 more byte for a source that never pauses and 17 for one with a timer.

@@ -120,6 +120,13 @@ class BurstCoverageTest {
     assertStatusIsRight();
   }
 
+  /** Each flush lasts 1.5 s, so it can span two windows. */
+  @Test
+  @ExpectedFailure(bug = "recount-5", message = "14: 0.95")
+  void statusIsRightWhenRacksMissPacedFlushes() throws MalformedDatagramException {
+    statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 0, 1_500, 200, 50_000, 100);
+  }
+
   /** The first cycle of these timers does not predict the second. */
   @ParameterizedTest
   @CsvSource({"3000, 0", "4000, 0", "5000, 0", "5000, 300", "2000, 300"})
