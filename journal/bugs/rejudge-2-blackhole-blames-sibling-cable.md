@@ -23,3 +23,4 @@ Another independent model found that this still gave the healthy cable the alarm
 **Test.** `RedundantCablesTest.raisesNoAlarmOnTheSiblingOfACableThatBlocksSomeFlowsInBothDirections` and `namesACableThatBlocksSomeFlowsInBothDirections`, and `unmetered-blackholes:32204` in `regressions/runs.txt`. All three failed before.
 
 **Cost.** In the 120 runs, on which the fix was developed, no alarm is false. 3 faults lost their alarm, and 18 gained one.
+In 80 fresh runs from seed 33000000, with this fix and that of detector-6, false alarms fell from 9 to 0. 4 faults lost their alarm, and 15 gained one.
