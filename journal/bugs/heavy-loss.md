@@ -18,6 +18,8 @@ window whose few gaps had a mean of over 24 messages was taken for numbers with 
 | A few large gaps passed for irregular numbers | Gaps count if their sum is at most four times the records of the average stream |
 | The few delivered datagrams were small by chance | If over four are lost for each one that arrives, their size is drawn toward the fabric's mean |
 
+None of those 900 has a wrong status now.
+
 **Undecidable.** A switch that loses nearly everything, and is far busier than all others, delivers the same numbers as one with [random steps](recount-3-irregular-numbers-count-as-loss.md).
 Its gaps do not count, and `doctor` names it.
 

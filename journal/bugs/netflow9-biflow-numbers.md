@@ -9,6 +9,8 @@
 **Fix.** `BiflowSteps` learns whether the steps lie between half and all of a message's size, and change with it. The steps of loss do not. Overlaps then refute nothing. If no rule fits, the
 steps are no loss, and `doctor` reports the switch under `irregular_sequence_numbers`.
 
+Evidence that could not fall below 0 let heavy random loss fit by chance in 2 of 1,500 scenarios, so steps that do not fit leave a deficit.
+
 **Undecidable.** A switch whose datagrams always have 14 biflows delivers the numbers of one that loses 13 of 14 datagrams, as in [export-3](export-3-irregular-numbers-stop-alarms.md). That counts as loss.
 So do the steps of a switch whose datagrams often have one biflow, since those look consecutive.
 

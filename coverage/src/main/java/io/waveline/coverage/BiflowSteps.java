@@ -25,7 +25,8 @@ final class BiflowSteps {
       return;
     }
     if (!fitsSize(step, size) && !fitsSize(step, nextSize)) {
-      evidence = Math.max(0, evidence - MIN_EVIDENCE);
+      // A deficit keeps the chance fits of lasting heavy loss from adding up.
+      evidence = Math.max(-MAX_EVIDENCE, evidence - MIN_EVIDENCE);
     } else if (4L * Math.min(step, referenceStep) < 3L * Math.max(step, referenceStep)) {
       evidence = Math.min(MAX_EVIDENCE, evidence + 1);
       referenceStep = step;
@@ -41,11 +42,11 @@ final class BiflowSteps {
   }
 
   void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(referenceStep).writeByte(evidence);
+    writer.writeVarLong(referenceStep).writeSignedVarLong(evidence);
   }
 
   void readState(BinaryReader reader) {
     referenceStep = reader.readVarInt();
-    evidence = reader.readByte();
+    evidence = (int) reader.readSignedVarLong();
   }
 }

@@ -327,7 +327,7 @@ class TrueCoverageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {20_071, 20_083, 20_101, 20_438, 20_859, 20_888})
+  @ValueSource(longs = {20_071, 20_083, 20_101, 20_296, 20_438, 20_859, 20_888, 21_547})
   void statusIsRightWithHeavyLossFromTheStart(long seed) throws MalformedDatagramException {
     Random random = new Random(new Random(seed).nextLong());
     Format format = Scenario.pickElement(Arrays.copyOf(Format.values(), 5), random);
