@@ -208,11 +208,14 @@ public final class DrainLog implements SnapshotPart {
     if (!hasLogVersion(MIN_VERSION_WITH_RENAMES)) {
       return;
     }
+    Set<String> reusedLinkIds = renames.findReusedLinkIds();
     for (DrainProgress drain : drainById.values()) {
       DrainTarget target = drain.getRequest().target();
       drain.applyRenames(
           new DrainTarget(
-              renames.mapLink(target.link()),
+              reusedLinkIds.contains(target.link())
+                  ? DrainTarget.markRemoved(target.link())
+                  : renames.mapLink(target.link()),
               renames.mapName(Scope.DEVICE, target.device()),
               target.ifindex(),
               renames.mapName(Scope.DEVICE, target.peer()),

@@ -75,6 +75,15 @@ public record Renames(Map<MaintenanceTarget, String> newNameByTarget) {
     return mapName(Scope.LINK, link);
   }
 
+  /** Returns the new link ids whose former cable, if there was one, has left the topology. */
+  Set<String> findReusedLinkIds() {
+    return newNameByTarget.entrySet().stream()
+        .filter(rename -> rename.getKey().scope() == Scope.LINK)
+        .map(Map.Entry::getValue)
+        .filter(link -> !newNameByTarget.containsKey(new MaintenanceTarget(Scope.LINK, link)))
+        .collect(Collectors.toSet());
+  }
+
   String mapName(Scope scope, String name) {
     return mapTarget(new MaintenanceTarget(scope, name)).name();
   }

@@ -194,6 +194,19 @@ class RenamesTest {
     assertThat(state.getDrains().getBudget().regions()).isEqualTo(Map.of(expectedRegion, 1));
   }
 
+  @Test
+  void drainOfARemovedCableDoesNotFollowTheCableThatTakesItsId() {
+    applyCommand(new Command.ActivateLog(14));
+    DrainTarget target = new DrainTarget("a", "agg", 7, "tor", List.of(""));
+    applyCommand(new Command.RequestDrain(new DrainRequest("d", target, "test", getWindowMs(1))));
+
+    renameLinks(1, "b", "a");
+    commitWindow();
+    renameLinks(2, "a", "b");
+
+    assertThat(state.getDrains().findDrain("d").orElseThrow().link()).isEqualTo("a (removed)");
+  }
+
   private List<String> listMaintainedLinks() {
     return IntStream.range(0, 7)
         .mapToObj(

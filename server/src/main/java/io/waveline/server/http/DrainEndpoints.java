@@ -96,9 +96,9 @@ public final class DrainEndpoints {
     Responses.sendLines(
         context,
         node.query(analyzer -> analyzer.getState().getDrains().listDrains(offset)).stream()
-            .filter(drain -> link == null || link.equals(drain.link()))
             .filter(drain -> !isOpenOnly || drain.state().isOpen())
             .map(drain -> DrainView.of(drain, topology))
+            .filter(view -> link == null || link.equals(view.drain().link()))
             .toList());
   }
 

@@ -6,11 +6,12 @@ import io.waveline.server.views.FabricViews.LinkView;
 import io.waveline.window.drain.Drain;
 import org.jspecify.annotations.Nullable;
 
-/** A drain with the ports of its link, unless that has left the inventory. */
+/** A drain with the present id and the ports of its link, unless that has left the inventory. */
 public record DrainView(@JsonUnwrapped Drain drain, @Nullable LinkView location) {
   public static DrainView of(Drain drain, Topology topology) {
     int link = drain.target().findLink(topology);
     return new DrainView(
-        drain, link == Topology.NONE ? null : FabricViews.describeLink(topology, link, null));
+        drain.withLink(drain.target().findLinkId(topology)),
+        link == Topology.NONE ? null : FabricViews.describeLink(topology, link, null));
   }
 }

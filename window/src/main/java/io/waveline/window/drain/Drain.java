@@ -29,6 +29,23 @@ public record Drain(
     @Nullable Long expiresMs,
     long updatedMs) {
 
+  public Drain withLink(String newLink) {
+    return new Drain(
+        id,
+        target,
+        newLink,
+        regions,
+        reason,
+        offset,
+        state,
+        detail,
+        outcome,
+        requestedMs,
+        grantedMs,
+        expiresMs,
+        updatedMs);
+  }
+
   /** A grant keeps its state for a time after it has expired, in case the link was just drained. */
   public boolean hasExpiredGrant(long timeMs) {
     return state == State.GRANTED && expiresMs != null && expiresMs <= timeMs;

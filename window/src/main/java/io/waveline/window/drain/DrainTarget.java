@@ -26,6 +26,20 @@ public record DrainTarget(
             .toList());
   }
 
+  /** Returns what stands for the id of a removed cable once another cable has {@code link}. */
+  public static String markRemoved(String link) {
+    return link + " (removed)";
+  }
+
+  /** Returns the cable's id in {@code topology}, and never that of another cable. */
+  public String findLinkId(Topology topology) {
+    int cable = findLink(topology);
+    if (cable != Topology.NONE) {
+      return topology.getLinkId(cable);
+    }
+    return topology.findLink(link) == Topology.NONE ? link : markRemoved(link);
+  }
+
   /** Returns the cable, even if one or both of its devices have another name, or else none. */
   public int findLink(Topology topology) {
     int upper = topology.findDevice(device);

@@ -32,6 +32,16 @@ class DrainTargetTest {
     assertThat(link == Topology.NONE ? null : renamed.getLinkId(link)).isEqualTo(expectedId);
   }
 
+  @ParameterizedTest
+  @CsvSource({"host, cable, 11, cable1", "server, cable, 12, L1", "server, L, 12, L1 (removed)"})
+  void neverHasTheIdOfAnotherCable(String host, String idPrefix, int ifindex, String expectedId) {
+    Topology original = createBond("host", "leaf", "L", 11);
+    DrainTarget target = DrainTarget.of(original, original.findLink("L1"));
+
+    assertThat(target.findLinkId(createBond(host, "leaf", idPrefix, ifindex)))
+        .isEqualTo(expectedId);
+  }
+
   private static Topology createBond(String host, String rack, String idPrefix, int secondIfindex) {
     return new TopologyBuilder()
         .addDevice(new Device(rack, "tor", "", null, EcmpHash.MURMUR3, 0, SamplingMode.NONE, 0))
