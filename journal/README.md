@@ -19,6 +19,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [The black-box checker](decisions/black-box-checker.md)
 - [Moving and deleting blobs](decisions/blobs.md)
 - [Bundles and hosts with several links](decisions/bundles-and-multihomed-hosts.md)
+- [Tests of the missed capacity](decisions/capacity-tests.md)
 - [Choosing among causes](decisions/cause-selection.md)
 - [Review of the checks that changed since d35e9d7](decisions/changed-checks.md)
 - [Simulating the whole cluster](decisions/cluster-simulation.md)
@@ -154,6 +155,16 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [An Alertmanager restart lost a resolution](bugs/alertmanager-restart-loses-resolution.md)
 - [Detector A7: slow services explained a link on which no port stayed fast](bugs/all-services-slow.md)
 - [`analyze` left results of two runs together](bugs/analyze-partial-output.md)
+- [answers-1: a grant overloaded a host's other cable with outside traffic](bugs/answers-1-outside-load-of-host-links.md)
+- [answers-10: a cable that blackholed toward its switch counted as drained](bugs/answers-10-blackhole-passed-for-a-drain.md)
+- [answers-2: all outside traffic of dual-homed hosts counted on one of their switches](bugs/answers-2-outside-load-on-one-switch.md)
+- [answers-3: a grant overloaded a sibling that was in doubt but still in service](bugs/answers-3-doubted-sibling-stays-in-service.md)
+- [answers-4: a scheduled rename hid a scheduled maintenance from grants](bugs/answers-4-scheduled-rename-hid-maintenance.md)
+- [answers-5: one switch that samples packets prevented every verification of a healthy link](bugs/answers-5-one-packet-sampler-prevented-verification.md)
+- [answers-6: a drain lost its link when the upper switch and the link were renamed together](bugs/answers-6-drain-lost-its-renamed-link.md)
+- [answers-7: a grant overloaded a host's second cable to the same switch](bugs/answers-7-second-cable-to-the-same-switch.md)
+- [answers-8: the alarm of an unrepaired delay ended as `recovered` under packet sampling](bugs/answers-8-lasting-delay-recovers.md)
+- [answers-9: the load counted as known although one switch of most dual-homed hosts exported nothing](bugs/answers-9-unexported-second-switch.md)
 - [The archive stalled at a lost verdict, and an older leader could reduce newer ones](bugs/archive-of-lost-or-newer-verdicts.md)
 - [Failures of the simulation before the release](bugs/archived-end-of-maintenance.md)
 - [audit-1: An upgrade gave a logged restore another meaning](bugs/audit-1-upgrade-reinterprets-restore.md)
@@ -181,7 +192,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A short clock step postponed all route changes](bugs/clock-step-postpones-routes.md)
 - [A receiver that caught up paged for closed alarms](bugs/closed-alarms-paged.md)
 - [closing-1: a two-way partial blackhole gets a host's healthy cable an alarm](bugs/closing-1-healthy-cable-alarmed.md)
-- [closing-2, closing-3: a stop of a switch and a fault of its only uplink are still confused](bugs/closing-2-only-uplink.md)
+- [closing-2, closing-3: a stop of a switch and a fault of its only uplink were confused](bugs/closing-2-only-uplink.md)
 - [closing-4: a healthy uplink in maintenance hides a one-way fault of another](bugs/closing-4-maintained-uplink-hides-fault.md)
 - [cluster-1: a single analyzer's stalled disk expired healthy route feeds](bugs/cluster-1-stalled-disk-expires-feeds.md)
 - [cluster-2: one failed read made a relay discard an intact spool file](bugs/cluster-2-spool-read-error.md)
@@ -189,6 +200,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [cluster-4: a relay stopped with a stalled disk that held `/tmp` or its log](bugs/cluster-4-stalled-log-and-tmp.md)
 - [Erasure-coded segments were not repaired below six members](bugs/coded-segments-below-six-members.md)
 - [Two IPFIX sessions of one socket shared a stream after a relay's restart](bugs/collector-ports-after-restart.md)
+- [command-fails-during-election: a command failed when the leader restarted](bugs/command-fails-during-election.md)
 - [Large route batches at several analyzers passed the route limit together](bugs/concurrent-route-batches.md)
 - [Congestion ended the correction of an understated sampling interval](bugs/congestion-ends-interval-correction.md)
 - [Congestion ended the advisory of a host that was still slow](bugs/congestion-ends-slow-host-advisory.md)
@@ -224,6 +236,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [console-8: the time of silence stopped at 70 s](bugs/console-8-frozen-silence.md)
 - [console-9: a relay that had exited counted as connected](bugs/console-9-departed-relay.md)
 - [N13 to N16: wrong statements of the console and the API](bugs/console-wrong-answers.md)
+- [copies-fill-site-links: copies across zones kept results behind on limited links](bugs/copies-fill-site-links.md)
 - [A restarted relay's former sampling interval replaced its partner's](bugs/copy-with-restored-options.md)
 - [A second relay turned congestion into false alarms](bugs/copy-without-options.md)
 - [core-1: one failed `stat` erased an intact control log](bugs/core-1-failed-stat.md)
@@ -303,6 +316,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [final-2: `paths` omits the route to a part of a host's prefix](bugs/final-2-paths-omit-divided-prefix.md)
 - [final-3: a rename ends the mute of an intermittent fault](bugs/final-3-rename-ends-mute-early.md)
 - [final-4: shared variation of the traffic is taken for a cut](bugs/final-4-shared-noise-taken-for-a-cut.md)
+- [first-drops: an agent that drops most samples can leave one of its first windows complete](bugs/first-drops.md)
 - [A relay's first late messages went unreported](bugs/first-refusals-unreported.md)
 - [One flapping rack uplink stalled publication on the largest fabric](bugs/flapping-uplink.md)
 - [`alarms --follow` omitted the alarms of a cluster that was founded anew](bugs/follow-after-new-founding.md)
@@ -321,6 +335,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [sFlow that a relay reported as dropped was counted later](bugs/future-sflow.md)
 - [Every second window of a gap is complete after one window of history](bugs/gap-after-one-window.md)
 - [gNMI: an entry that lost only its group was withdrawn](bugs/gnmi-deleted-group-leaf.md)
+- [grants-1: a drain took another cable's id while its own was absent from the inventory](bugs/grants-1-drain-took-another-cables-id.md)
 - [detector H5: a quiet link counted as monitored for minutes without a record](bugs/h05-quiet-link.md)
 - [Detector B7: any fit ruled out the unknown cause on a core link](bugs/hardly-a-harm.md)
 - [heavy-loss: switches that had always lost most datagrams left windows complete](bugs/heavy-loss.md)
@@ -374,10 +389,14 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [known-31: under overload, some faults are named after 120 s](bugs/known-31-late-naming-under-overload.md)
 - [known-36: A cluster that had never received a route published nothing](bugs/known-36-cluster-without-routes.md)
 - [known-37: a new disk waited for messages that nobody had acknowledged](bugs/known-37-open-window-keeps-disk-unready.md)
+- [known-38: one run of `analyze` took four times the usual CPU time](bugs/known-38-slow-analyze-run.md)
 - [known-4: the loss of one zone's disks lost acknowledged raw records](bugs/known-4-zone-loss.md)
 - [known-44: a shaper on one interface of a host raised an alarm](bugs/known-44-interface-shaper.md)
+- [known-45: one false alarm in a full-size surge, which has not been reproduced](bugs/known-45-full-size-surge-alarm.md)
 - [known-5: a majority of rolled-back disks continues from the copies](bugs/known-5-rolled-back-majority.md)
+- [known-50: packet sampling misses most partial blackholes, delays and flapping links](bugs/known-50-sampled-partial-blackholes.md)
 - [known-51: a host's cable that was lossy from the start was never named](bugs/known-51-cable-faulty-from-the-start.md)
+- [known-52: a slow cable of a dual-homed host was learned as the host's drift](bugs/known-52-cable-taken-for-drift.md)
 - [known-53: a distant drain got a healthy bundle member an advisory](bugs/known-53-member-after-distant-drain.md)
 - [known-6: an analyzer with corrupt records stayed ready](bugs/known-6-unread-corruption.md)
 - [known-8: `routes export` reached back only an hour](bugs/known-8-export-of-archived-routes.md)
@@ -413,6 +432,8 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A wrong MTU on one node paused publication repeatedly](bugs/mtu-mismatch.md)
 - [A mute that ended in a gap raised an alarm on a repaired link](bugs/mute-ends-in-a-gap.md)
 - [netflow-burst-restart: NetFlow v9 with bursts of loss and a restart gave complete windows](bugs/netflow-burst-restart.md)
+- [NetFlow v9 numbers that count biflows made every window incomplete](bugs/netflow9-biflow-numbers.md)
+- [netflow9-lost-size: the loss of large NetFlow v9 datagrams left windows complete](bugs/netflow9-lost-size.md)
 - [A restarted relay decoded no NetFlow v9 whose source port had changed](bugs/netflow9-port-after-restart.md)
 - [A new command kept the old peer version](bugs/new-command-with-old-peer-version.md)
 - [A new disk waited for five minutes after a window had committed](bugs/new-disk-waits-after-the-commit.md)
@@ -439,11 +460,15 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [operator-6: `members verify` skipped the control log](bugs/operator-6-verify-skips-control-log.md)
 - [operator-8: after a restore, `backup` overwrote a newer backup](bugs/operator-8-backup-after-a-restore.md)
 - [operator-9: `WavelineRoutesUnknown` matched every healthy standby](bugs/operator-9-standby-fires-rule.md)
+- [operator-input-mistakes: four inputs were misread or refused unclearly](bugs/operator-input-mistakes.md)
 - [A voter of a former pair admitted an empty disk](bugs/outdated-voter-admits-empty-disk.md)
 - [oversized-request: a client that writes before it reads missed the answer 413](bugs/oversized-request.md)
 - [partial-host-route: A route to a part of a host's prefix applied to the whole prefix](bugs/partial-host-route.md)
 - [A partly stored segment kept a new disk unready](bugs/partly-stored-segment-keeps-disk-unready.md)
 - [A new disk waited for a segment that no window needed](bugs/partly-stored-segment.md)
+- [past-inventory-export: exports for a past time used the present inventory](bugs/past-inventory-export.md)
+- [past-monitoring-omits-mutes: at a past time, a muted link counted as monitored](bugs/past-monitoring-omits-mutes.md)
+- [paths-miss-renamed-link: Paths missed a fault whose link was renamed before its alarm](bugs/paths-miss-renamed-link.md)
 - [A packet slightly longer than its original length ended a capture](bugs/pcap-original-length.md)
 - [pending-tied-route: an earlier run's late line replaced the routes of a tied event](bugs/pending-tied-route.md)
 - [persistent-connections: long-lived connections hide faults](bugs/persistent-connections.md)
@@ -460,6 +485,9 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [recheck-5: an LLDP import dropped a host whose ports had one description](bugs/recheck-5-host-ports-with-one-description.md)
 - [recheck-6: `backup` replaced a symbolic link whose target was absent](bugs/recheck-6-dangling-link.md)
 - [recheck-7: `members verify` hid the readable segments behind a damaged header](bugs/recheck-7-verify-hides-readable-segments.md)
+- [record-1: the clocks of the three lowest ids decided the cluster's time](bugs/record-1-lowest-ids-decide-the-time.md)
+- [record-2: a relay that started during an outage lost its backlog](bugs/record-2-returning-relay-loses-backlog.md)
+- [record-3: with two running analyzers, one wrong clock refused every drain](bugs/record-3-tied-clocks-refuse-drains.md)
 - [Records without ports were traced unless they were first in their message](bugs/records-without-ports.md)
 - [recount-1 and recount-2: lower sequence numbers stopped decoding without a restart](bugs/recount-1-lower-numbers-without-a-restart.md)
 - [recount-3: one lossless switch with irregular numbers made every window incomplete](bugs/recount-3-irregular-numbers-count-as-loss.md)
@@ -582,6 +610,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [SIGTERM left a relay's last second unsent](bugs/sigterm-leaves-last-second.md)
 - [An incast of the other racks makes windows incomplete beside silent racks](bugs/silent-rack-beside-incast.md)
 - [`WavelineRelaySilent` missed a relay that had received nothing since its start](bugs/silent-relay-rule.md)
+- [skipped-windows-blame-switches: every switch was silent in a skipped window](bugs/skipped-windows-blame-switches.md)
 - [A relay gradually adopted a clock step that it had rejected](bugs/slew-to-rejected-clock.md)
 - [A slow clock and a repeated batch took back a correct watermark](bugs/slow-clock-rewinds-routes.md)
 - [A slow service closed the alarm of a link that was still faulty](bugs/slow-service-closes-alarm.md)
@@ -609,14 +638,17 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [stress-7: concurrent searches starved the analysis](bugs/stress-7-reads-starve-analysis.md)
 - [stress-8: sixteen overview requests ended a node](bugs/stress-8-overview-exhausts-heap.md)
 - [Frequent attempts kept a cut link in the tree (cluster 21)](bugs/suspicions-across-attempts.md)
+- [swapped-event-ports: an old event is described with another cable's ports (open)](bugs/swapped-event-ports.md)
 - [After a restore, one route of a takeover stood for its whole table](bugs/takeover-route-before-its-table.md)
 - [Throttled processors were taken for overload](bugs/throttling-taken-for-overload.md)
 - [A clock that is behind delays the backlog of an outage](bugs/tied-clocks-after-an-outage.md)
 - [Two clocks that disagree admit a future watermark](bugs/tied-clocks.md)
 - [tools-10: without a locale, `supersede --reason` stored a corrupted comment](bugs/tools-10-c-locale.md)
 - [tools-11: `members verify` did not read segment headers](bugs/tools-11-verify-skips-headers.md)
+- [tools-2: after link ids were exchanged, a grant named another cable](bugs/tools-2-grant-named-another-cable.md)
 - [tools-2: after two restores, receivers had no alarm for an open fault](bugs/tools-2-second-restore-hides-open-alarm.md)
 - [tools-3: after a restore, a webhook kept a wrong monitoring status](bugs/tools-3-monitoring-status-after-restore.md)
+- [tools-3: renaming a region discarded its drain limit](bugs/tools-3-renamed-region-lost-its-budget.md)
 - [tools-4: `members verify` approved the replacement of a stopped node that had the last good copy](bugs/tools-4-verify-with-an-absent-holder.md)
 - [tools-5: one corrupt blob of a single analyzer failed every backup, while `members verify` said "verified"](bugs/tools-5-corrupt-blob.md)
 - [tools-6: `backup` replaced a newer backup, a symbolic link or any other file](bugs/tools-6-backup-replaces-other-files.md)
