@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A mute lasts while the detector has an alarm for any id of the cable. */
 @Tag("integration")
@@ -32,6 +34,18 @@ class RenamedAlarmsTest {
     fabric.runWindows(5, FAULT).runWindows(26, HEALTHY);
     assertThat(fabric.listAlarmChanges())
         .containsExactly(LINK + " raised", LINK + "-new raised", LINK + " DRAINED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void healthyCableThatTakesTheFormerIdInheritsNoAlarm(boolean hasNewAlarm) {
+    fabric.runWindows(8, hasNewAlarm ? FAULT : HEALTHY);
+    assertThat(fabric.listAlarmChanges().contains(LINK + "-new raised")).isEqualTo(hasNewAlarm);
+
+    fabric.idOverrides.put(TestFabric.getUplinkId(3, 0), LINK);
+    fabric.runWindows(1, HEALTHY);
+
+    assertThat(fabric.listAlarmChanges()).endsWith(LINK + " DRAINED");
   }
 
   @Test

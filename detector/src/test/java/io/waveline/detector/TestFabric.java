@@ -31,7 +31,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -132,6 +134,9 @@ final class TestFabric {
 
   /** Follows the id of each uplink in the inventory. */
   String uplinkIdSuffix = "";
+
+  /** By uplink: the id that the inventory has instead, without the suffix. */
+  final Map<String, String> idOverrides = new HashMap<>();
 
   final List<Maintenance> maintenance = new ArrayList<>();
   final List<Verdict> verdicts = new ArrayList<>();
@@ -521,7 +526,8 @@ final class TestFabric {
         if (!getUplinkId(rack, spine).equals(removedLink)) {
           builder.addLink(
               new Link(
-                  getUplinkId(rack, spine) + uplinkIdSuffix,
+                  idOverrides.getOrDefault(
+                      getUplinkId(rack, spine), getUplinkId(rack, spine) + uplinkIdSuffix),
                   "rack" + rack,
                   FIRST_UPLINK_IFINDEX + spine,
                   "spine" + spine,

@@ -17,16 +17,22 @@ import java.util.TreeMap;
  * of a renamed link also outlasts the pauses of its fault, until the new id has an alarm.
  */
 public final class RemovedAlarms {
-  /** {@code renamedLink} is the cable under its new id, or {@link Topology#NONE}. */
-  private record Entry(String linkId, OpenAlarm alarm, int windowCount, int renamedLink) {
+  /**
+   * @param renamedLink the cable under its new id, or {@link Topology#NONE}
+   * @param hasSuccessor whether the new id has had an alarm
+   */
+  private record Entry(
+      String linkId, OpenAlarm alarm, int windowCount, int renamedLink, boolean hasSuccessor) {
     boolean hasExpired() {
       return windowCount
           >= OpenAlarm.GRACE_WINDOWS
-              + (renamedLink == Topology.NONE ? 0 : alarm.countRemainingPauseWindows());
+              + (renamedLink == Topology.NONE || hasSuccessor
+                  ? 0
+                  : alarm.countRemainingPauseWindows());
     }
 
     Entry withRenamedLink(int link) {
-      return new Entry(linkId, alarm, windowCount, link);
+      return new Entry(linkId, alarm, windowCount, link, hasSuccessor);
     }
   }
 
@@ -34,12 +40,12 @@ public final class RemovedAlarms {
 
   /** {@code renamedLink} is the cable under its new id, or {@link Topology#NONE}. */
   public void addAlarm(String linkId, OpenAlarm alarm, int renamedLink) {
-    entries.add(new Entry(linkId, alarm, 0, renamedLink));
+    entries.add(new Entry(linkId, alarm, 0, renamedLink, false));
   }
 
   /** Adds an alarm that ends with this window, because its id now names another cable. */
   public void addExpiredAlarm(String linkId, OpenAlarm alarm) {
-    entries.addFirst(new Entry(linkId, alarm, OpenAlarm.GRACE_WINDOWS, Topology.NONE));
+    entries.addFirst(new Entry(linkId, alarm, OpenAlarm.GRACE_WINDOWS, Topology.NONE, false));
   }
 
   public List<String> listLinkIds() {
@@ -59,18 +65,24 @@ public final class RemovedAlarms {
                 : entry.withRenamedLink(change.mapCable(entry.renamedLink)));
   }
 
-  /** Removes the alarms whose links are in {@code topology}, and returns them by link. */
+  /**
+   * Removes the alarms whose links are in {@code topology}, and returns them by link. An alarm ends
+   * if its cable is still there under another id.
+   */
   public Map<Integer, OpenAlarm> removeReturnedAlarms(Topology topology) {
     Map<Integer, OpenAlarm> alarms = new TreeMap<>();
-    entries.removeIf(
-        entry -> {
-          int link = topology.findLink(entry.linkId);
-          if (link == Topology.NONE || entry.hasExpired()) {
-            return false;
-          }
-          alarms.put(link, entry.alarm);
-          return true;
-        });
+    for (Entry entry : List.copyOf(entries)) {
+      int link = topology.findLink(entry.linkId);
+      if (link == Topology.NONE || entry.hasExpired()) {
+        continue;
+      }
+      entries.remove(entry);
+      if (entry.renamedLink == Topology.NONE || entry.renamedLink == link) {
+        alarms.put(link, entry.alarm);
+      } else {
+        addExpiredAlarm(entry.linkId, entry.alarm);
+      }
+    }
     return alarms;
   }
 
@@ -80,9 +92,9 @@ public final class RemovedAlarms {
   void transferPauses(int link, OpenAlarm alarm) {
     for (int index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);
-      if (entry.renamedLink == link) {
+      if (entry.renamedLink == link && !entry.hasSuccessor) {
         alarm.inheritPauses(entry.alarm, entry.windowCount);
-        entries.set(index, entry.withRenamedLink(Topology.NONE));
+        entries.set(index, new Entry(entry.linkId, entry.alarm, entry.windowCount, link, true));
       }
     }
   }
@@ -90,7 +102,13 @@ public final class RemovedAlarms {
   /** Counts one window and supersedes the alarms whose grace period is over. */
   List<AlarmChange> advanceWindow() {
     entries.replaceAll(
-        entry -> new Entry(entry.linkId, entry.alarm, entry.windowCount + 1, entry.renamedLink));
+        entry ->
+            new Entry(
+                entry.linkId,
+                entry.alarm,
+                entry.windowCount + 1,
+                entry.renamedLink,
+                entry.hasSuccessor));
     List<AlarmChange> changes =
         entries.stream()
             .filter(Entry::hasExpired)
@@ -107,7 +125,10 @@ public final class RemovedAlarms {
         entries,
         (entry, _) -> {
           entry.alarm.writeTo(writer.writeString(entry.linkId));
-          writer.writeVarLong(entry.windowCount).writeInt(entry.renamedLink);
+          writer
+              .writeVarLong(entry.windowCount)
+              .writeInt(entry.renamedLink)
+              .writeBoolean(entry.hasSuccessor);
         });
   }
 
@@ -119,6 +140,7 @@ public final class RemovedAlarms {
                     reader.readString(),
                     OpenAlarm.readFrom(reader, version),
                     reader.readVarInt(),
-                    version > 9 ? reader.readInt() : Topology.NONE)));
+                    version > 9 ? reader.readInt() : Topology.NONE,
+                    version > 9 && reader.readBoolean())));
   }
 }
