@@ -35,6 +35,7 @@ final class PartitionBuffer {
   private final NavigableMap<Long, Long> minLaterTimesUs = new TreeMap<>();
 
   private final long maxBytes;
+  private final long toleranceUs;
   private long nextOffset;
   private long bufferedBytes;
   private long latestTimeUs = Long.MIN_VALUE;
@@ -44,25 +45,42 @@ final class PartitionBuffer {
   /** The progress after its latest jump. Records far before it have a clock that is behind. */
   private long jumpedToUs = Long.MIN_VALUE;
 
+  /**
+   * The latest time that is not of a fast clock: an export time has confirmed it, or the records
+   * have reached it in steps of at most {@code toleranceUs}. An inlet that writes late holds back
+   * the progress, but not this time.
+   */
+  private long plausibleUs;
+
   private Block fullBlock = new Block();
   private Block openBlock = new Block();
 
-  PartitionBuffer(long startOffset, long maxBytes) {
+  /** {@code releasedUs} is the latest capture time before {@code startOffset}, or 0 if unknown. */
+  PartitionBuffer(long startOffset, long releasedUs, long maxBytes, long toleranceUs) {
     nextOffset = startOffset;
+    plausibleUs = releasedUs;
     this.maxBytes = maxBytes;
+    this.toleranceUs = toleranceUs;
   }
 
   void skipRecord(long offset) {
     nextOffset = offset + 1;
   }
 
-  /** {@code isDoubtful} is whether the capture time proves no progress. */
-  void addDatagram(long offset, Datagram datagram, boolean isDoubtful) {
+  /**
+   * {@code isDoubtful} is whether the capture time proves no progress, and {@code isConfirmed}
+   * whether the datagram's export time shows that it is not ahead.
+   */
+  void addDatagram(long offset, Datagram datagram, boolean isDoubtful, boolean isConfirmed) {
     skipRecord(offset);
     entries.add(new Entry(offset, datagram, isDoubtful));
     bufferedBytes += datagram.data.length;
     if (isDoubtful) {
       return;
+    }
+    plausibleUs = Math.max(plausibleUs, getProgressUs(/* isIdle= */ false));
+    if (isConfirmed || datagram.captureTimeUs <= plausibleUs + toleranceUs) {
+      plausibleUs = Math.max(plausibleUs, datagram.captureTimeUs);
     }
     latestTimeUs = Math.max(latestTimeUs, datagram.captureTimeUs);
     while (!minLaterTimesUs.isEmpty()
@@ -117,14 +135,14 @@ final class PartitionBuffer {
 
   /**
    * Lets a full buffer continue whose datagrams are all ahead of its progress. It discards the
-   * doubtful ones. Without any, those that are ahead of a later record by over {@code toleranceUs}
-   * have a wrong time if they are at most two thirds of the latest records. They must be at most a
-   * third unless {@code isProgressTrusted}, because the others could be of an inlet whose clock is
-   * behind.
+   * doubtful ones. Without any, those that are ahead of a later record and of {@link #plausibleUs}
+   * by over {@code toleranceUs} have a wrong time if they are at most two thirds of the latest
+   * records. They must be at most a third unless {@code isProgressTrusted}, because the others
+   * could be of an inlet whose clock is behind.
    *
    * @return the number of discarded datagrams
    */
-  int resolveOverflow(long toleranceUs, boolean isProgressTrusted) {
+  int resolveOverflow(boolean isProgressTrusted) {
     if (!isFull() || getHeadTimeUs() <= getProgressUs(/* isIdle= */ false)) {
       return 0;
     }
@@ -138,7 +156,8 @@ final class PartitionBuffer {
               minLaterTimesUs
                   .ceilingEntry(Math.max(entry.offset(), fullBlock.firstOffset))
                   .getValue();
-          return entry.getTimeUs() > laterUs + toleranceUs && laterUs + toleranceUs >= jumpedToUs;
+          return entry.getTimeUs() > Math.max(laterUs, plausibleUs) + toleranceUs
+              && laterUs + toleranceUs >= jumpedToUs;
         };
     long aheadBytes =
         entries.stream()

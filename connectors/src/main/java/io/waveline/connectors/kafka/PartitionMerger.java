@@ -7,6 +7,7 @@ import io.waveline.protocol.Frame;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class PartitionMerger {
 
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final long maxDelayMs;
+  private final long allowedLatenessMs;
   private final long maxClockDifferenceMs;
   private final boolean isContinued;
   private long releasedUs;
@@ -53,6 +55,7 @@ final class PartitionMerger {
     this.releasedUs = releasedUs;
     isContinued = releasedUs != 0;
     maxDelayMs = settings.reorderToleranceMs();
+    allowedLatenessMs = settings.allowedLatenessMs();
     // Both times have whole seconds.
     maxClockDifferenceMs =
         2_000
@@ -60,7 +63,10 @@ final class PartitionMerger {
     long maxBytes = maxBufferedBytes / startOffsets.size();
     startOffsets.forEach(
         (index, offset) ->
-            partitions.put(index, new Partition(new PartitionBuffer(offset, maxBytes))));
+            partitions.put(
+                index,
+                new Partition(
+                    new PartitionBuffer(offset, releasedUs, maxBytes, 1000 * maxDelayMs))));
   }
 
   /**
@@ -74,7 +80,7 @@ final class PartitionMerger {
       return;
     }
     boolean isDoubtful = isDoubtful(datagram);
-    partition.buffer.addDatagram(offset, datagram, isDoubtful);
+    partition.buffer.addDatagram(offset, datagram, isDoubtful, isConfirmed(datagram));
     if (isDoubtful) {
       return;
     }
@@ -92,6 +98,13 @@ final class PartitionMerger {
     return datagram.captureTimeUs < releasedUs - 1000 * maxDelayMs
         || Math.abs(DatagramDecoder.findExportTimeMs(datagram).orElse(captureMs) - captureMs)
             > maxClockDifferenceMs;
+  }
+
+  /** Returns whether the datagram was captured within the allowed lateness of its export second. */
+  private boolean isConfirmed(Datagram datagram) {
+    OptionalLong exportTimeMs = DatagramDecoder.findExportTimeMs(datagram);
+    return exportTimeMs.isPresent()
+        && datagram.captureTimeUs / 1000 <= exportTimeMs.getAsLong() + 1000 + allowedLatenessMs;
   }
 
   /** See {@link PartitionBuffer#setReadUntilUs}. */
@@ -136,7 +149,7 @@ final class PartitionMerger {
   int releaseDatagrams(Consumer<Datagram> output) {
     int discardedCount = 0;
     for (Partition partition : partitions.values()) {
-      discardedCount += partition.buffer.resolveOverflow(1000 * maxDelayMs, isContinued);
+      discardedCount += partition.buffer.resolveOverflow(isContinued);
     }
     long limitUs =
         partitions.values().stream()

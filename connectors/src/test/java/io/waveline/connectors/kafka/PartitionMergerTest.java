@@ -137,7 +137,7 @@ class PartitionMergerTest {
   @CsvSource({
     "-600, 0.5, false, false, 0", "-30, 0.5, false, false, 0", "30, 0.2, false, false, 0",
     "30, 0.5, true, false, 35", "-600, 0.9, false, true, 0", "30, 0.9, false, true, 0",
-    "30, 0.9, true, true, 35"
+    "30, 0.9, true, true, 35", "7, 0.5, true, true, 0"
   })
   void wrongClockMakesNothingLateAtAFirstStartOrARisingRate(
       int offsetS, double share, boolean isContinued, boolean hasExportTimes, int quietS) {
@@ -158,39 +158,89 @@ class PartitionMergerTest {
       Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
       for (int index = 0; index < 12_000; index += index < 100 * quietS ? 10 : 1) {
         boolean isWrong = random.nextDouble() < share;
-        Datagram datagram = new Datagram();
-        ByteBuffer payload = ByteBuffer.allocate(100);
-        if (hasExportTimes) {
-          payload.putShort((short) 10).putShort((short) 100).putInt(1_000 + index / 100);
-        }
-        datagram.setPayload(payload.array(), 0, 100);
-        datagram.captureTimeUs = 1_000_000L * (1_000 + index / 100 + (isWrong ? offsetS : 0));
+        int timeS = 1_000 + index / 100;
+        Datagram datagram =
+            createDatagram(timeS + (isWrong ? offsetS : 0), hasExportTimes ? timeS : 0);
         topic.get(random.nextInt(2)).add(datagram);
         if (!isWrong) {
           expected.add(datagram);
         }
       }
-      PartitionMerger backlog =
-          new PartitionMerger(
-              Map.of(0, 0L, 1, 0L), isContinued ? 1_000_000_000 : 0, SETTINGS, bufferBytes);
-      long[] latestUs = {0};
-      for (long offset = 0; !expected.isEmpty(); offset++) {
-        assertThat(offset).as("reads with seed %d", seed).isLessThan(100_000);
-        int partition = random.nextInt(2);
-        if (topic.get(partition).isEmpty()) {
-          backlog.setReadUntilUs(partition, 1_120_000_000);
-          backlog.recordProbe(partition, true, offset);
-        } else if (!backlog.isFull(partition)) {
-          backlog.addRecord(partition, offset, topic.get(partition).remove());
+      checkRelease(topic, expected, isContinued, bufferBytes, random, seed);
+    }
+  }
+
+  /** The second inlet's delay grows by {@code growth} seconds a second, up to 30 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.5, 0.5, 1, true",
+    "0.5, 0.5, 1, false",
+    "0.5, 0.9, 1, true",
+    "1, 0.4, 1, true",
+    "0.5, 0.5, 0.1, false",
+    "0.5, 0.5, 0, true",
+    "0.3, 0.8, 0, true"
+  })
+  void inletThatFallsBehindMakesNoOtherDatagramOfABacklogLate(
+      double growth, double share, double exportTimeShare, boolean isContinued) {
+    for (int seed = 0; seed < 10; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+      Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
+      for (int index = 0; index < 12_000; index++) {
+        boolean isDelayed = random.nextDouble() < share;
+        int timeS =
+            1_000 + (index - (isDelayed ? Math.min(3_000, (int) (growth * index)) : 0)) / 100;
+        Datagram datagram =
+            createDatagram(timeS, random.nextDouble() < exportTimeShare ? timeS : 0);
+        topic.get(random.nextInt(2)).add(datagram);
+        if (!isDelayed) {
+          expected.add(datagram);
         }
-        backlog.releaseDatagrams(
-            datagram -> {
-              latestUs[0] = Math.max(latestUs[0], datagram.captureTimeUs);
-              if (expected.remove(datagram)) {
-                assertThat(latestUs[0] - datagram.captureTimeUs).isLessThanOrEqualTo(3_000_000);
-              }
-            });
       }
+      checkRelease(topic, expected, isContinued, 40_000, random, seed);
+    }
+  }
+
+  /** {@code exportTimeS} is 0 for a format without an export time. */
+  private static Datagram createDatagram(int captureTimeS, int exportTimeS) {
+    Datagram datagram = new Datagram();
+    ByteBuffer payload = ByteBuffer.allocate(100);
+    if (exportTimeS != 0) {
+      payload.putShort((short) 10).putShort((short) 100).putInt(exportTimeS);
+    }
+    datagram.setPayload(payload.array(), 0, 100);
+    datagram.captureTimeUs = 1_000_000L * captureTimeS;
+    return datagram;
+  }
+
+  private static void checkRelease(
+      List<ArrayDeque<Datagram>> topic,
+      Set<Datagram> expected,
+      boolean isContinued,
+      long bufferBytes,
+      SplittableRandom random,
+      int seed) {
+    PartitionMerger backlog =
+        new PartitionMerger(
+            Map.of(0, 0L, 1, 0L), isContinued ? 1_000_000_000 : 0, SETTINGS, bufferBytes);
+    long[] latestUs = {0};
+    for (long offset = 0; !expected.isEmpty(); offset++) {
+      assertThat(offset).as("reads with seed %d", seed).isLessThan(100_000);
+      int partition = random.nextInt(2);
+      if (topic.get(partition).isEmpty()) {
+        backlog.setReadUntilUs(partition, 1_120_000_000);
+        backlog.recordProbe(partition, true, offset);
+      } else if (!backlog.isFull(partition)) {
+        backlog.addRecord(partition, offset, topic.get(partition).remove());
+      }
+      backlog.releaseDatagrams(
+          datagram -> {
+            latestUs[0] = Math.max(latestUs[0], datagram.captureTimeUs);
+            if (expected.remove(datagram)) {
+              assertThat(latestUs[0] - datagram.captureTimeUs).isLessThanOrEqualTo(3_000_000);
+            }
+          });
     }
   }
 
