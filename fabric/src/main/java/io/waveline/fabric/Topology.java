@@ -252,6 +252,12 @@ public final class Topology {
         host, Objects.requireNonNull(getDevice(host).address()));
   }
 
+  /** Returns {@link #getHostAddress}, or null if that belongs to another host. */
+  public @Nullable IpAddress findOwnAddress(int host) {
+    IpAddress address = getHostAddress(host);
+    return findHost(address) == host ? address : null;
+  }
+
   /**
    * Returns the address of device {@code host} that {@code randomBits} select. Each of its prefixes
    * is equally likely, because their routes may differ and any of them may carry the traffic.

@@ -78,6 +78,23 @@ class PathsApiTest {
   }
 
   @Test
+  void refusesAHostWhoseAddressesAllBelongToOtherHosts() throws Exception {
+    cluster.setInventory(
+        TwoPodCluster.DEVICES + "covered,host,west,10.0.0.0/31,,,,\nother,host,west,10.0.0.0,,,,\n",
+        TwoPodCluster.LINKS + "covered0,covered,1,tor0,101,25,,\nother0,other,1,tor0,102,25,,\n");
+    cluster.sendRoutes(1);
+    cluster.publishWindow(0);
+
+    assertError("?source=db&destination=covered", 400, "destination 'covered' has no address");
+    assertThat(
+            cluster
+                .nodes
+                .get("/api/v1/trace?source=covered&destination=db&source_port=1&destination_port=2")
+                .body())
+        .contains("source 'covered' has no address");
+  }
+
+  @Test
   void reportsAnAlarmAtItsTimeAndFromItsOnset() throws Exception {
     cluster.sendRoutes(4);
     cluster.publishWindow(0, raise("down1"));

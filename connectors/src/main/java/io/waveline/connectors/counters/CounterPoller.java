@@ -130,8 +130,14 @@ final class CounterPoller {
     Topology topology = resolver.getTopology();
     IpAddress address =
         topology.isHost(index)
-            ? topology.getHostAddress(index)
+            ? topology.findOwnAddress(index)
             : Objects.requireNonNull(topology.getDevice(index).address());
+    if (address == null) {
+      warnings.accept(
+          "target '%s' is left out, because longer prefixes of other hosts contain all of its addresses"
+              .formatted(first.target()));
+      return Optional.empty();
+    }
     return Optional.of(new DeviceSample(address, topology.isHost(index), first.timeMs(), ports));
   }
 }

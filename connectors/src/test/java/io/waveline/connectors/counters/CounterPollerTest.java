@@ -37,6 +37,7 @@ class CounterPollerTest {
           unnamed,host,r,10.0.0.3,,,,
           outer,host,r,10.0.0.4/30,,,,
           inner,host,r,10.0.0.4,,,,
+          covered,host,r,10.0.0.2/31,,,,
           """
               .getBytes(StandardCharsets.UTF_8),
           """
@@ -50,6 +51,7 @@ class CounterPollerTest {
           unnamed0,unnamed,2,leaf,5,25,,swp5
           outer0,outer,1,leaf,6,25,eth0,swp6
           inner0,inner,1,leaf,7,25,eth0,swp7
+          covered0,covered,1,leaf,8,25,eth0,swp8
           """
               .getBytes(StandardCharsets.UTF_8));
 
@@ -77,6 +79,14 @@ class CounterPollerTest {
     node.addSample("outer", "", "eth0", 1).addSample("inner", "", "eth0", 2);
 
     assertThat(node.pollSamples()).containsExactlyInAnyOrder("outer0=1", "inner0=2");
+  }
+
+  @Test
+  void omitsAHostWhoseAddressesAllBelongToOtherHosts() throws IOException {
+    node.addSample("covered", "", "eth0", 1).addSample("inner", "", "eth0", 2);
+
+    assertThat(node.pollSamples()).containsExactly("inner0=2");
+    assertThat(warnings).singleElement().asString().contains("'covered'", "longer prefixes");
   }
 
   @Test

@@ -25,6 +25,7 @@ import io.waveline.fabric.tracing.LinkBundle;
 import io.waveline.fabric.tracing.TracedPath;
 import io.waveline.fabric.tracing.Tracer;
 import io.waveline.server.NodeAccess;
+import io.waveline.server.views.PathEnd;
 import io.waveline.server.views.PublishedWindow;
 import io.waveline.window.WindowContext;
 import java.util.BitSet;
@@ -209,7 +210,7 @@ public final class TraceEndpoints {
           "%s must be the name or address of a host in the topology, got '%s'"
               .formatted(parameter, text));
     }
-    return topology.getHostAddress(device);
+    return PathEnd.requireOwnAddress(topology, parameter, device);
   }
 
   private static int parsePort(Context context, String parameter) {

@@ -22,6 +22,7 @@ public record PathEnd(int host, List<HostRange> ranges) {
           "%s must be the name or address of one host in the topology, got '%s'%s"
               .formatted(parameter, text, describeMatches(topology, devices)));
     }
+    requireOwnAddress(topology, parameter, hosts[0]);
     Optional<IpAddress> address =
         named == Topology.NONE ? HostNames.parseAddress(text) : Optional.empty();
     return new PathEnd(
@@ -29,6 +30,17 @@ public record PathEnd(int host, List<HostRange> ranges) {
         address
             .map(single -> List.of(new HostRange(single, single, hosts[0])))
             .orElseGet(() -> HostRange.listRangesOfHost(topology, hosts[0])));
+  }
+
+  /** Returns an address of {@code host}, which the value of {@code parameter} names. */
+  public static IpAddress requireOwnAddress(Topology topology, String parameter, int host) {
+    IpAddress address = topology.findOwnAddress(host);
+    if (address == null) {
+      throw new InvalidInputException(
+          "%s '%s' has no address, because longer prefixes of other hosts contain all of them"
+              .formatted(parameter, topology.getDeviceName(host)));
+    }
+    return address;
   }
 
   /** Returns the ranges of the families that {@code peer} has too, or all if there is none. */
