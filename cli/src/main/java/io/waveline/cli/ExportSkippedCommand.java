@@ -83,7 +83,12 @@ final class ExportSkippedCommand implements Callable<Integer> {
     try (MessageFile.Writer writer = new MessageFile.Writer(temporaryFile)) {
       if (isTopic) {
         TopicExport.copyMessages(
-            Yaml.readFile(source, KafkaConfig.class), source, range, writer, this::printWarning);
+            Yaml.readFile(source, KafkaConfig.class),
+            source,
+            range,
+            directory,
+            writer,
+            this::printWarning);
       } else {
         SkippedExport.copyMessages(source, range, writer, this::printWarning);
       }

@@ -47,7 +47,8 @@ public final class ClusterTopology {
       for (ListedVersion listed : listing.versions().reversed()) {
         long fromMs = Objects.requireNonNullElse(listed.fromMs(), Long.MIN_VALUE);
         if (!topologiesByDigest.containsKey(listed.digest())) {
-          downloadTopology(fromMs);
+          Topology downloaded = fetchTopology(fromMs);
+          topologiesByDigest.putIfAbsent(downloaded.getContentHash().toString(), downloaded);
         }
         Topology topology = topologiesByDigest.get(listed.digest());
         if (topology != null) {
@@ -63,10 +64,10 @@ public final class ClusterTopology {
         "the cluster sent another topology than it lists; if a change is scheduled, upgrade its analyzers");
   }
 
-  private void downloadTopology(long fromMs) throws IOException {
-    byte[] content = client.get(PATH + "/content?from_ms=" + Math.max(0, fromMs));
-    Topology topology = Topology.decode(Compression.decompress(content));
-    topologiesByDigest.putIfAbsent(topology.getContentHash().toString(), topology);
+  /** Downloads the version that applies at {@code timeMs}, which may be in the retained past. */
+  public Topology fetchTopology(long timeMs) throws IOException {
+    byte[] content = client.get(PATH + "/content?from_ms=" + Math.max(0, timeMs));
+    return Topology.decode(Compression.decompress(content));
   }
 
   /**

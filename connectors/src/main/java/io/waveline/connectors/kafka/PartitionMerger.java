@@ -7,7 +7,6 @@ import io.waveline.protocol.Frame;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +79,8 @@ final class PartitionMerger {
       return;
     }
     boolean isDoubtful = isDoubtful(datagram);
-    partition.buffer.addDatagram(offset, datagram, isDoubtful, isConfirmed(datagram));
+    partition.buffer.addDatagram(
+        offset, datagram, isDoubtful, RawFlows.isTimeConfirmed(datagram, allowedLatenessMs));
     if (isDoubtful) {
       return;
     }
@@ -100,22 +100,9 @@ final class PartitionMerger {
             > maxClockDifferenceMs;
   }
 
-  /** Returns whether the datagram was captured within the allowed lateness of its export second. */
-  private boolean isConfirmed(Datagram datagram) {
-    OptionalLong exportTimeMs = DatagramDecoder.findExportTimeMs(datagram);
-    return exportTimeMs.isPresent()
-        && datagram.captureTimeUs / 1000 <= exportTimeMs.getAsLong() + 1000 + allowedLatenessMs;
-  }
-
   /** See {@link PartitionBuffer#setReadUntilUs}. */
   void setReadUntilUs(int partitionIndex, long timeUs) {
     getPartition(partitionIndex).buffer.setReadUntilUs(timeUs);
-  }
-
-  /** Records that the partition gets no further record, so that no other waits for it. */
-  void finishPartition(int partitionIndex) {
-    setReadUntilUs(partitionIndex, Long.MAX_VALUE);
-    getPartition(partitionIndex).isIdle = true;
   }
 
   /** Sets the cluster's history, for the lease tokens of the datagrams that are released. */

@@ -4,8 +4,10 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.waveline.common.IpAddress;
 import io.waveline.flow.Datagram;
+import io.waveline.flow.decoding.DatagramDecoder;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** Reads Akvorado's protobuf message {@code RawFlow}, without copying its payload. */
@@ -47,5 +49,12 @@ final class RawFlows {
       throw new IOException("time_received, payload or source_address is missing or out of range");
     }
     return datagram;
+  }
+
+  /** Returns whether the datagram's export time shows that its capture time is not ahead. */
+  static boolean isTimeConfirmed(Datagram datagram, long allowedLatenessMs) {
+    OptionalLong exportTimeMs = DatagramDecoder.findExportTimeMs(datagram);
+    return exportTimeMs.isPresent()
+        && datagram.captureTimeUs / 1000 <= exportTimeMs.getAsLong() + 1000 + allowedLatenessMs;
   }
 }

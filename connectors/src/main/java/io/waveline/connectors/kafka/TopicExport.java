@@ -1,5 +1,7 @@
 package io.waveline.connectors.kafka;
 
+import io.waveline.common.InvalidInputException;
+import io.waveline.common.IpAddress;
 import io.waveline.connectors.ClusterTopology;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.Datagram;
@@ -14,15 +16,14 @@ import io.waveline.flow.admission.Refusal;
 import io.waveline.protocol.SkippedSpan;
 import io.waveline.protocol.client.ClusterClient;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -40,6 +41,10 @@ public final class TopicExport {
   /** The datagrams of this time before the period are decoded for their templates and options. */
   private static final Duration TEMPLATE_LOOKBACK = Duration.ofMinutes(15);
 
+  /** The topic is read for this long after the period, for the records that were written late. */
+  private static final Duration WRITE_LOOKAHEAD = Duration.ofMinutes(15);
+
+  private static final long SORT_BUFFER_BYTES = 32 << 20;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration BROKER_TIMEOUT = Duration.ofSeconds(30);
 
@@ -50,8 +55,12 @@ public final class TopicExport {
   private final Consumer<String> warnings;
   private final ProblemSummary problems;
   private final Admission admission;
+
+  /** The bounds of the capture times that can affect a message of the period. */
+  private final long startUs;
+
+  private final long endUs;
   private long invalidRecordCount;
-  private long unlistedMessageCount;
 
   private TopicExport(
       AdmissionSettings settings,
@@ -64,15 +73,23 @@ public final class TopicExport {
     this.range = range;
     this.writer = writer;
     this.warnings = warnings;
+    startUs = 1000 * Math.max(0, range.startMs() - TEMPLATE_LOOKBACK.toMillis());
+    long endMs =
+        Math.min(range.endMs(), System.currentTimeMillis() + settings.allowedClockOffsetMs());
+    endUs = 1000 * (endMs + 1000 + settings.allowedLatenessMs() + settings.reorderToleranceMs());
     problems = new ProblemSummary(writer::addMessage);
     admission = new Admission(settings, new RangeFilter());
   }
 
-  /** Writes the messages of the cluster's switches whose export time is in {@code range}. */
+  /**
+   * Writes the messages whose export time is in {@code range}. It sorts the datagrams in files in
+   * {@code temporaryDirectory}.
+   */
   public static void copyMessages(
       KafkaConfig config,
       Path configFile,
       SkippedSpan range,
+      Path temporaryDirectory,
       MessageFile.Writer writer,
       Consumer<String> warnings)
       throws IOException {
@@ -88,33 +105,61 @@ public final class TopicExport {
     TopicExport export =
         new TopicExport(
             config.resolveAdmissionSettings(),
-            fetchInventory(config, configFile),
+            fetchInventory(config, configFile, range, warnings),
             range,
             writer,
             warnings);
     try (KafkaConsumer<byte[], byte[]> consumer =
-        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-      export.readTopic(consumer, config.topic());
+            new KafkaConsumer<>(
+                properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        DatagramSorter sorter = new DatagramSorter(temporaryDirectory, SORT_BUFFER_BYTES);
+        DatagramSorter sflowBuckets = new DatagramSorter(temporaryDirectory, SORT_BUFFER_BYTES)) {
+      SflowCopyFilter copies = new SflowCopyFilter(sflowBuckets, export.settings);
+      DatagramSorter.Output output =
+          (timeUs, datagram) -> {
+            if (timeUs >= export.startUs && timeUs < export.endUs) {
+              sorter.addDatagram(timeUs, datagram);
+            }
+          };
+      export.readTopic(consumer, config.topic(), copies, output);
+      copies.readOriginals(output);
+      sorter.readDatagrams(0, Long.MAX_VALUE, (_, datagram) -> export.acceptDatagram(datagram));
+      export.admission.finish();
     } catch (KafkaException failure) {
       throw KafkaConnector.wrapFailure(failure);
-    } catch (UncheckedIOException failure) {
-      throw failure.getCause();
     }
     export.reportProblems();
   }
 
-  private static SflowAgents.Inventory fetchInventory(KafkaConfig config, Path configFile)
+  /** The inventory only attributes forwarded sFlow to its agents. It filters no message. */
+  private static SflowAgents.Inventory fetchInventory(
+      KafkaConfig config, Path configFile, SkippedSpan range, Consumer<String> warnings)
       throws IOException {
     try (ClusterClient client = config.openClient(configFile)) {
-      List<Topology> topologies =
-          new ClusterTopology(client)
-              .fetchSchedule().versions().stream().map(version -> version.topology()).toList();
+      ClusterTopology cluster = new ClusterTopology(client);
+      List<Topology> topologies = new ArrayList<>();
+      for (long timeMs :
+          List.of(range.startMs(), Math.min(range.endMs() - 1, System.currentTimeMillis()))) {
+        try {
+          topologies.add(cluster.fetchTopology(timeMs));
+        } catch (InvalidInputException failure) {
+          warnings.accept(
+              "the present inventory identifies the agents of forwarded sFlow, because "
+                  + failure.getMessage());
+          cluster.fetchSchedule().versions().forEach(version -> topologies.add(version.topology()));
+        }
+      }
       return (high, low) ->
           topologies.stream().anyMatch(topology -> topology.findSwitch(high, low) != Topology.NONE);
     }
   }
 
-  private void readTopic(KafkaConsumer<byte[], byte[]> consumer, String topic) throws IOException {
+  private void readTopic(
+      KafkaConsumer<byte[], byte[]> consumer,
+      String topic,
+      SflowCopyFilter copies,
+      DatagramSorter.Output output)
+      throws IOException {
     List<TopicPartition> partitions =
         consumer.partitionsFor(topic, BROKER_TIMEOUT).stream()
             .map(info -> new TopicPartition(topic, info.partition()))
@@ -123,38 +168,35 @@ public final class TopicExport {
       throw new IOException("Kafka has no topic " + topic);
     }
     consumer.assign(partitions);
-    Map<Integer, Long> startOffsets = new TreeMap<>();
-    BacklogSeeker.findOffsets(
-            consumer, Math.max(0, range.startMs() - TEMPLATE_LOOKBACK.toMillis()), BROKER_TIMEOUT)
-        .forEach(
-            (partition, offset) -> {
-              consumer.seek(partition, offset);
-              startOffsets.put(partition.partition(), offset);
-            });
+    BacklogSeeker.findOffsets(consumer, startUs / 1000, BROKER_TIMEOUT).forEach(consumer::seek);
     warnOfDeletedRecords(consumer);
     Map<TopicPartition, Long> endOffsets =
         new HashMap<>(consumer.endOffsets(partitions, BROKER_TIMEOUT));
-    PartitionMerger merger =
-        new PartitionMerger(startOffsets, 0, settings, PartitionMerger.MAX_BUFFERED_BYTES);
+    Map<TopicPartition, PeriodEndDetector> detectors = new HashMap<>();
     long lastRecordNs = System.nanoTime();
-    while (!endOffsets.isEmpty() && admission.getWatermarkMs() < range.endMs()) {
+    while (!endOffsets.isEmpty()) {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
-      for (ConsumerRecord<byte[], byte[]> record : records) {
-        merger.addRecord(record.partition(), record.offset(), decodeRecord(record));
-      }
-      for (TopicPartition partition : partitions) {
-        if (consumer.position(partition, BROKER_TIMEOUT)
-            >= endOffsets.getOrDefault(partition, Long.MAX_VALUE)) {
+      for (TopicPartition partition : List.copyOf(endOffsets.keySet())) {
+        PeriodEndDetector detector =
+            detectors.computeIfAbsent(
+                partition, _ -> new PeriodEndDetector(endUs, WRITE_LOOKAHEAD.toSeconds()));
+        for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+          Datagram datagram = decodeRecord(record);
+          if (datagram != null) {
+            detector.addCaptureTime(datagram.captureTimeUs);
+            SflowAgents.resolveExporter(datagram, inventory);
+            if (!copies.offerDatagram(partition.partition(), datagram)) {
+              output.acceptDatagram(datagram.captureTimeUs, datagram);
+            }
+          }
+        }
+        if (detector.hasEnded()
+            || consumer.position(partition, BROKER_TIMEOUT)
+                >= Objects.requireNonNull(endOffsets.get(partition))) {
           endOffsets.remove(partition);
-          merger.finishPartition(partition.partition());
+          consumer.pause(List.of(partition));
         }
       }
-      invalidRecordCount += merger.releaseDatagrams(this::acceptDatagram);
-      consumer.pause(partitions);
-      consumer.resume(
-          endOffsets.keySet().stream()
-              .filter(partition -> !merger.isFull(partition.partition()))
-              .toList());
       if (!records.isEmpty()) {
         lastRecordNs = System.nanoTime();
       } else if (System.nanoTime() - lastRecordNs > BROKER_TIMEOUT.toNanos()) {
@@ -163,7 +205,6 @@ public final class TopicExport {
                 .formatted(endOffsets.keySet(), BROKER_TIMEOUT.toSeconds()));
       }
     }
-    admission.finish();
   }
 
   /** A partition whose first retained record is in the period has lost the ones before it. */
@@ -197,16 +238,11 @@ public final class TopicExport {
     return null;
   }
 
-  private void acceptDatagram(Datagram datagram) {
+  private void acceptDatagram(Datagram datagram) throws IOException {
     long previousWatermarkMs = admission.getWatermarkMs();
-    SflowAgents.resolveExporter(datagram, inventory);
     admission.accept(datagram);
     if (admission.getWatermarkMs() > previousWatermarkMs) {
-      try {
-        writer.writeBlock(admission.getWatermarkMs());
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
-      }
+      writer.writeBlock(admission.getWatermarkMs());
     }
   }
 
@@ -217,24 +253,19 @@ public final class TopicExport {
           invalidRecordCount
               + " Kafka records were left out because they are no RawFlow messages, or their time_received is wrong");
     }
-    if (unlistedMessageCount > 0) {
-      warnings.accept(
-          unlistedMessageCount
-              + " messages were left out because their exporters are not in the cluster's inventory");
-    }
   }
 
   private final class RangeFilter implements AdmissionSink {
     @Override
     public void onMessage(FlowMessage message) {
-      if (!range.contains(message.getExportTimeMs())) {
-        return;
-      }
-      if (inventory.isListed(message.getExporter().high(), message.getExporter().low())) {
+      if (range.contains(message.getExportTimeMs())) {
         problems.onMessage(message);
-      } else {
-        unlistedMessageCount++;
       }
+    }
+
+    @Override
+    public void onWarning(IpAddress exporter, String warning) {
+      problems.onWarning(exporter, warning);
     }
 
     @Override
