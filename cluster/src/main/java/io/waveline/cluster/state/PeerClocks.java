@@ -152,7 +152,7 @@ public final class PeerClocks {
                     members.size() <= MAX_PEER_COUNT + 1
                         || member.id() == localId
                         || isAlive.test(member.id()))
-            .sorted(Comparator.comparing(Member::zone).thenComparing(Member::id))
+            .sorted(Comparator.comparing(Member::zone).thenComparingInt(Member::id))
             .map(Member::id)
             .toList();
     int clockCount = Math.min(ids.size(), MAX_PEER_COUNT + 1);
