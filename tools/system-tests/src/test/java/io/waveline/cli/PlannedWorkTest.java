@@ -6,6 +6,7 @@ import static io.waveline.cli.SimulatedFabric.FLOW_SAMPLING;
 import static io.waveline.cli.SimulatedFabric.PACKET_SAMPLING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -74,6 +75,51 @@ class PlannedWorkTest {
           .filteredOn(change -> change.startsWith("alarm"))
           .containsExactly(expectedAlarm);
     }
+  }
+
+  /** The flows that only may cross L149 in their data direction have few of its outliers. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "true; flow_fraction: 0.6, direction: both; 42000001",
+        "false; flow_fraction: 0.3, direction: down; 42000006"
+      })
+  @ExpectedFailure(bug = "maintained-ack-rate", message = "changes of healthy links")
+  void partialBlackholeInMaintenanceBlamesNoOtherUplink(
+      boolean exportsEveryHop, String impairment, int seed) throws IOException {
+    SimulatedFabric fabric =
+        new SimulatedFabric(
+            directory, DUAL_HOMED_HOSTS, FLOW_SAMPLING + ", every_hop: " + exportsEveryHop);
+    fabric.addMaintenance("link", "L149", 40, 900);
+    fabric.addEvent("L149", 45, 900, "blackhole, " + impairment);
+
+    assertThat(fabric.analyzeRun(exportsEveryHop ? 70 : 130, seed))
+        .as("changes of healthy links")
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "closing-4", message = "changes beside an impaired link in maintenance")
+  void blackholeInMaintenanceHidesNoBlackholeOfTheOtherUplink() throws IOException {
+    assertAlarmBesideImpairedUplink("blackhole, flow_fraction: 0.3, direction: up");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "closing-4", message = "changes beside an impaired link in maintenance")
+  void flappingInMaintenanceHidesNoBlackholeOfTheOtherUplink() throws IOException {
+    assertAlarmBesideImpairedUplink("flapping, direction: both");
+  }
+
+  private void assertAlarmBesideImpairedUplink(String impairment) throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, DUAL_HOMED_HOSTS, FLOW_SAMPLING);
+    fabric.addMaintenance("link", "L149", 40, 900);
+    fabric.addEvent("L149", 45, 900, impairment);
+    fabric.addEvent("L148", 45, 900, "blackhole, flow_fraction: 0.3, direction: down");
+
+    assertThat(fabric.analyzeRun(165, 2))
+        .as("changes beside an impaired link in maintenance")
+        .contains("alarm L148 raised");
   }
 
   private void assertAlarmBesideMaintainedPartner(String direction, int seed) throws IOException {
