@@ -6,8 +6,8 @@
 
 **Cause.** A cable counted as out of service if either direction had no records, and such a blackhole leaves none.
 
-**Fix.** While a cable has an alarm and its port is not seen down, a lack of records does not show its drain. The drain shows after six windows in which the cable has harmed no flows. A first fix relied on each window confirming the fault, and failed on three of four seeds.
+**Fix.** If the records did not show a cable before its grant, then while it has an alarm or an advisory and its port is not seen down, a lack of records does not show its drain. The drain shows after six windows in which the cable has harmed no flows. A first fix relied on each window confirming the fault, and failed on three of four seeds.
 
-**Cost.** Without port counters, the drain of a bundle's or host's cable with an alarm shows after about 35 s instead of 15 s.
+**Cost.** Without port counters, the drain of such a cable shows after about 35 s instead of 15 s.
 
 **Tests.** `DrainObserverTest.takesNoBlackholeTowardTheSwitchForADrain` failed before the fix.

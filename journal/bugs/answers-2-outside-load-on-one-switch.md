@@ -6,6 +6,6 @@
 
 **Cause.** `OutsideScan` and `ExcludedFlows` credited a flow without a path to the host's lowest switch.
 
-**Fix.** The flow counts on its exporter if that is one of the host's switches, and is otherwise divided evenly among them. Both requests are now refused, at a projected 102% and at the link's own 82%.
+**Fix.** The flow counts on its exporter if that is one of the host's switches, and is otherwise divided among them as grants-1 describes. Both requests are now refused, at a projected 102% and at the link's own 82%.
 
 **Tests.** `DrainGrantPropertyTest.noGrantFillsALinkWithOutsideTraffic`.

@@ -39,6 +39,7 @@ final class AlarmAnnotator {
                 routing.getTopology().isRedundantLink(link)
                     && (cables.isIdle(link) || lifecycle.isOutOfService(link)),
             isNamed.or(observation::isUnobserved),
+            isNamed,
             cables::findProof);
     loads =
         new LinkLoads.Measurements(

@@ -126,7 +126,7 @@ final class DrainObserver {
     DrainObservation result =
         new DrainObservation(
                 query.id(),
-                observeService(link),
+                observeService(query, link),
                 annotator.isNamed(link),
                 isFaultConfirmed(topology.getLinkId(link)),
                 traffic,
@@ -244,7 +244,7 @@ final class DrainObserver {
             .anyMatch(change -> change.reason() == null && change.link().equals(linkId));
   }
 
-  private Service observeService(int link) {
+  private Service observeService(DrainQuery query, int link) {
     if (observation.unknownRoutes().containsLink(link)) {
       return Service.UNKNOWN;
     }
@@ -257,10 +257,14 @@ final class DrainObserver {
     Service service =
         lifecycle.isOutOfService(link) ? Service.OUT_OF_SERVICE : cables.observeService(link);
     if (service == Service.IN_SERVICE
+        || !query.wasUnseenInService()
+        || query.isPending()
         || !lifecycle.hasRecentlyHarmedFlows(link, MIN_QUIET_WINDOW_COUNT)) {
       return service;
     }
-    // A blackhole can leave a cable without records too.
-    return isFaultConfirmed(topology.getLinkId(link)) ? Service.IN_SERVICE : Service.UNKNOWN;
+    // A blackhole leaves a cable without records too, so only its harm shows that it is in use.
+    return query.state() != Drain.State.GRANTED || isFaultConfirmed(topology.getLinkId(link))
+        ? Service.IN_SERVICE
+        : Service.UNKNOWN;
   }
 }

@@ -27,9 +27,14 @@ final class ReservedLinks {
    * @param isDown selects the cables that are out of service although routes include them
    * @param isDoubted selects the links that may work, but have an alarm or an advisory, are in
    *     maintenance or have unknown routes
+   * @param isNamed selects those of them that have an alarm or an advisory
    * @param findProof gives, for a redundant cable, what shows that it works
    */
-  record LinkStates(IntPredicate isDown, IntPredicate isDoubted, IntFunction<Proof> findProof) {}
+  record LinkStates(
+      IntPredicate isDown,
+      IntPredicate isDoubted,
+      IntPredicate isNamed,
+      IntFunction<Proof> findProof) {}
 
   /** Bounds the memory of the cached projections. */
   private static final int MAX_PROJECTION_COUNT = 16;
@@ -154,6 +159,7 @@ final class ReservedLinks {
         ? advice
         : findLostPath(link, lostLinks, unavailableLinks)
             .or(() -> findRemainingOverload(link, absentLinks, unavailableLinks))
+            .or(() -> findImpairedRemainder(link, absentLinks))
             .or(() -> findUnseenSibling(link, unavailableLinks))
             .orElse(advice);
   }
@@ -185,6 +191,23 @@ final class ReservedLinks {
         .flatMap(Optional::stream)
         .findFirst()
         .or(() -> findOverload(link, absentLinks, "The links that are no spare capacity"));
+  }
+
+  /** A bundle keeps its traffic, so a healthy member must not leave it to impaired ones. */
+  private Optional<Advice> findImpairedRemainder(int link, BitSet absentLinks) {
+    int[] siblings =
+        Arrays.stream(topology.listRedundantLinks(link))
+            .filter(cable -> cable != link && !absentLinks.get(cable))
+            .toArray();
+    return siblings.length > 0
+            && !states.isNamed.test(link)
+            && Arrays.stream(siblings).allMatch(states.isNamed)
+        ? Optional.of(
+            new Advice(
+                false,
+                "Its traffic would move to its impaired sibling %s. Drain that first."
+                    .formatted(topology.getLinkId(siblings[0]))))
+        : Optional.empty();
   }
 
   /** {@code subject} names the links that stay in service. */

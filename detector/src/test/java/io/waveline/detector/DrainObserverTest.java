@@ -320,6 +320,53 @@ final class DrainObserverTest {
   }
 
   @Test
+  void takesNoBlackholeForADrainAlthoughMostWindowsHaveNoneOfItsFlows() {
+    RedundantFabric fabric = new RedundantFabric(1);
+    Consumer<RedundantFabric.Flow> fault = RedundantFabric.blockLink("h7-1 up");
+    DrainProgress drain = requestAfterAlarm(fabric, fault, "h7-1");
+    fabric.runWindows(4, fault);
+
+    for (int period = 0; period < 3; period++) {
+      fabric.runWindows(3, flow -> flow.isExported = !flow.crossesLink("h7-1"));
+      assertThat(drain.getState()).isEqualTo(State.GRANTED);
+      fabric.runWindows(1, fault);
+    }
+  }
+
+  @Test
+  void seesAShortDrainOfASlowCable() {
+    RedundantFabric fabric = new RedundantFabric(1);
+    Consumer<RedundantFabric.Flow> fault = RedundantFabric.delayLink("h7-1");
+    DrainProgress drain = requestAfterAlarm(fabric, fault, "h7-1");
+    fabric.runWindows(4, fault);
+
+    fabric.downLinks.add("h7-1");
+    fabric.runWindows(4, RedundantFabric.HEALTHY);
+
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+  }
+
+  @Test
+  void refusesTheOnlyHealthyMemberOfABundle() {
+    RedundantFabric fabric = new RedundantFabric(1);
+    Consumer<RedundantFabric.Flow> fault = RedundantFabric.delayLink("t2-s1-1");
+    DrainProgress drain = requestAfterAlarm(fabric, fault, "t2-s1-0");
+
+    fabric.runWindows(4, fault);
+
+    assertThat(drain.toDrain().detail()).contains("its impaired sibling t2-s1-1");
+  }
+
+  /** Requests {@code link} once {@code fault} has an alarm. */
+  private DrainProgress requestAfterAlarm(
+      RedundantFabric fabric, Consumer<RedundantFabric.Flow> fault, String link) {
+    fabric.workerCount = 2;
+    fabric.streamedWindows.stepListener = this::advanceDrains;
+    fabric.runWindows(HEALTHY_WINDOW_COUNT, RedundantFabric.HEALTHY).runUntilAlarmChange(fault);
+    return requestDrain(fabric.createTopology(), link);
+  }
+
+  @Test
   void keepsAPathToARackInMaintenance() {
     TestFabric fabric = startFabric();
     List.of("rack0-spine0", "rack0-spine1", "rack1-spine2")
@@ -474,6 +521,7 @@ final class DrainObserverTest {
       if (drain.getState() != State.PENDING) {
         drain.advanceWindow(observation, 0);
       } else {
+        drain.addPendingService(observation.service());
         State decision = drain.assessWindow(observation);
         if (decision == State.REFUSED) {
           drain.changeState(decision, observation.safety().reason());

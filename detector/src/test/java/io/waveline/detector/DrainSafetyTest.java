@@ -434,7 +434,8 @@ class DrainSafetyTest {
     return new ReservedLinks(
         routing,
         loads,
-        new ReservedLinks.LinkStates(_ -> false, isImpaired, _ -> CableUse.Proof.CABLE));
+        new ReservedLinks.LinkStates(
+            _ -> false, isImpaired, isImpaired, _ -> CableUse.Proof.CABLE));
   }
 
   private static Topology buildThreeTiers(int coreLinkCount) {

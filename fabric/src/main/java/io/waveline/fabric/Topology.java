@@ -440,16 +440,6 @@ public final class Topology {
   }
 
   /**
-   * Returns the switches of {@code host} that a flow which {@code exporter} reports can cross: the
-   * exporter if it is one of them, and otherwise all.
-   */
-  public int[] listPossibleSwitches(int host, int exporter) {
-    return exporter != NONE && isAttached(host, exporter)
-        ? new int[] {exporter}
-        : listAttachedSwitches(host);
-  }
-
-  /**
    * Returns a number that is equal for the hosts with the same attached switches: the switch itself
    * if there is one, and otherwise a number from the switch count on.
    */

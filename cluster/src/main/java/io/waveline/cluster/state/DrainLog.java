@@ -47,7 +47,10 @@ public final class DrainLog implements SnapshotPart {
   /** The log version that added located faults, and the expiry of grants in a replay. */
   private static final int MIN_VERSION_WITH_LOCATIONS = 13;
 
-  /** The log version from which drains follow renames, and no grant precedes its window. */
+  /**
+   * The log version from which drains follow renames, note their service, and no grant precedes its
+   * window.
+   */
   private static final int MIN_VERSION_WITH_RENAMES = 14;
 
   /** In the order of their requests. */
@@ -270,6 +273,9 @@ public final class DrainLog implements SnapshotPart {
           drain.markChanged(++lastOffset, publishedMs);
         }
       } else if (safety != null) {
+        if (hasLogVersion(MIN_VERSION_WITH_RENAMES)) {
+          drain.addPendingService(observation.service());
+        }
         State decision = drain.assessWindow(observation);
         if (decision == State.REFUSED) {
           endDrain(drain, State.REFUSED, safety.reason(), publishedMs);

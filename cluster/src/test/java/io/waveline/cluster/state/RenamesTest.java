@@ -7,6 +7,7 @@ import static io.waveline.cluster.state.Fixtures.recover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.ContentHash;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
 import io.waveline.window.MaintenanceTarget;
@@ -205,6 +206,24 @@ class RenamesTest {
     renameLinks(2, "a", "b");
 
     assertThat(state.getDrains().findDrain("d").orElseThrow().link()).isEqualTo("a (removed)");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "grants-4", message = "limit of the renamed region")
+  void budgetFollowsARenameDuringAnUpgrade() {
+    applyCommand(new Command.ActivateLog(13));
+    applyCommand(new Command.SetDrainBudget(0, new DrainBudget(4, Map.of("east", 1))));
+    applyCommand(
+        createChange(
+            1,
+            state.getTopologyHash(getWindowMs(1)),
+            Map.of(new MaintenanceTarget(Scope.REGION, "east"), "west")));
+
+    applyCommand(new Command.ActivateLog(14));
+
+    assertThat(state.getDrains().getBudget().getLimit("west"))
+        .as("limit of the renamed region")
+        .isEqualTo(1);
   }
 
   private List<String> listMaintainedLinks() {

@@ -246,13 +246,13 @@ public final class Lifecycle {
   }
 
   /**
-   * Returns whether {@code link} has an alarm, has harmed flows in the latest {@code windowCount}
+   * Returns whether {@code link} is impaired, has harmed flows in the latest {@code windowCount}
    * windows, and has no port that is down.
    */
   public boolean hasRecentlyHarmedFlows(int link, int windowCount) {
     WindowEvidence evidence = evidenceByLink.get(link);
     return evidence != null
-        && watchlist.hasOpenAlarm(link)
+        && isImpaired(link)
         && evidence.candidate.countQuietWindows() < windowCount
         && !watchlist.describePorts(link, topology).isDown();
   }

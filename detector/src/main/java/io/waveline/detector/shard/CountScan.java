@@ -98,7 +98,7 @@ public final class CountScan {
     GroupTable groups = new GroupTable(query.thresholds());
     traits = new RecordTraits(context.routing(), chunks, query.isLonePacketStalled());
     tunnels = new TunnelScan(context.topology(), chunks, query.traceSample().stride());
-    outside = new OutsideScan(context.topology(), chunks, traits);
+    outside = new OutsideScan(context.routing(), chunks, traits);
     scorer = new RecordScorer(columns, traits, query.servicePorts(), groups);
     points = new MeteringPoints(context.topology(), corrections, chunks, traits, scorer);
     tracers = pool.tracers;

@@ -22,6 +22,7 @@ import java.util.Map;
 final class ExcludedFlows {
   private final Topology topology;
   private final MaintainedLinks maintained;
+  private final SwitchShares shares;
   private final RecordTraits traits;
   private final RecordScorer scorer;
   private final TracedRecords traced;
@@ -41,6 +42,7 @@ final class ExcludedFlows {
   ExcludedFlows(
       WindowContext context, RecordTraits traits, RecordScorer scorer, TracedRecords traced) {
     topology = context.topology();
+    shares = new SwitchShares(context.routing());
     maintained = context.getMaintainedLinks();
     this.traits = traits;
     this.scorer = scorer;
@@ -114,14 +116,13 @@ final class ExcludedFlows {
     int row = traced.rows[flow];
     for (int direction = 0; direction < 2; direction++) {
       int host = direction == 0 ? traits.sourceHosts[row] : traits.destinationHosts[row];
-      int[] racks = topology.listPossibleSwitches(host, exporter);
-      for (int rack : racks) {
+      for (SwitchShares.Share share : shares.listShares(host, exporter)) {
         ambiguousLoads.add(
-            Statistic.AMBIGUOUS_LOAD_KIB.getKey(2 * rack + direction),
-            Math.ceilDiv(traced.weights[flow] * traits.getLoadKibibytes(row), racks.length));
+            Statistic.AMBIGUOUS_LOAD_KIB.getKey(2 * share.device() + direction),
+            share.scaleLoad(traced.weights[flow] * traits.getLoadKibibytes(row)));
         ambiguousLoads.add(
-            Statistic.AMBIGUOUS_SQUARED_LOAD.getKey(2 * rack + direction),
-            Math.ceilDiv(traced.weights[flow] * traits.computeSquaredLoad(row), racks.length));
+            Statistic.AMBIGUOUS_SQUARED_LOAD.getKey(2 * share.device() + direction),
+            share.scaleLoad(traced.weights[flow] * traits.computeSquaredLoad(row)));
       }
     }
   }

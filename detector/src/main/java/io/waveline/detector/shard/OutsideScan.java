@@ -3,7 +3,9 @@ package io.waveline.detector.shard;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.OutsideTraffic;
 import io.waveline.detector.rounds.Statistic;
+import io.waveline.detector.shard.SwitchShares.Share;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.flow.FlowRecord;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
@@ -15,31 +17,36 @@ final class OutsideScan {
   private static final int MAX_TIER = OutsideTraffic.METERING_POINT_COUNT / 2 - 1;
 
   private final Topology topology;
+  private final SwitchShares shares;
   private final RecordChunks chunks;
   private final RecordTraits traits;
   private final Long2LongOpenHashMap counts = new Long2LongOpenHashMap();
 
-  OutsideScan(Topology topology, RecordChunks chunks, RecordTraits traits) {
-    this.topology = topology;
+  OutsideScan(RoutingView routing, RecordChunks chunks, RecordTraits traits) {
+    topology = routing.getTopology();
+    shares = new SwitchShares(routing);
     this.chunks = chunks;
     this.traits = traits;
   }
 
   void addRecord(int row) {
     int exporter = chunks.exporters[row];
+    int destination = traits.destinationHosts[row];
     if (traits.sourceHosts[row] >= topology.getSwitchCount()) {
-      addLoad(
-          row,
-          OutsideTraffic.FROM_HOSTS,
-          topology.listPossibleSwitches(traits.sourceHosts[row], exporter));
-    } else if (traits.destinationHosts[row] >= topology.getSwitchCount()) {
-      int[] racks = topology.listPossibleSwitches(traits.destinationHosts[row], exporter);
-      addLoad(row, OutsideTraffic.TO_HOSTS, racks);
-      if (exporter != Topology.NONE && exporter != racks[0] && topology.getTier(exporter) == 1) {
-        addLoad(row, OutsideTraffic.ENTERING, exporter);
+      shares
+          .listShares(traits.sourceHosts[row], exporter)
+          .forEach(share -> addLoad(row, OutsideTraffic.FROM_HOSTS, share));
+    } else if (destination >= topology.getSwitchCount()) {
+      shares
+          .listShares(destination, exporter)
+          .forEach(share -> addLoad(row, OutsideTraffic.TO_HOSTS, share));
+      if (exporter != Topology.NONE
+          && !topology.isAttached(destination, exporter)
+          && topology.getTier(exporter) == 1) {
+        addLoad(row, OutsideTraffic.ENTERING, new Share(exporter, 1));
       }
     } else if (exporter != Topology.NONE) {
-      addLoad(row, OutsideTraffic.TRANSIT, exporter);
+      addLoad(row, OutsideTraffic.TRANSIT, new Share(exporter, 1));
     }
     addHostLoad(row, 0, traits.sourceHosts[row], chunks.columns.ingressIfindex[row]);
     addHostLoad(row, 1, traits.destinationHosts[row], chunks.columns.egressIfindex[row]);
@@ -49,20 +56,18 @@ final class OutsideScan {
     counts.forEach((long key, long count) -> statistics.add(key, count));
   }
 
-  /** Divides the record's load evenly among {@code devices}. */
-  private void addLoad(int row, OutsideTraffic kind, int... devices) {
-    long squaredLoad = Math.ceilDiv(traits.computeSquaredLoad(row), devices.length);
-    for (int device : devices) {
-      counts.addTo(
-          Statistic.OUTSIDE_LOAD_KIB.getKey(
-              kind.getCounterIndex(device, findMeteringPoint(row, device))),
-          Math.ceilDiv(traits.getLoadKibibytes(row), devices.length));
-      if (squaredLoad > 0 && kind != OutsideTraffic.TO_HOSTS) {
-        counts.addTo(Statistic.OUTSIDE_SQUARED_LOAD.getKey(2 * device), squaredLoad);
-      }
-      if (squaredLoad > 0 && kind != OutsideTraffic.FROM_HOSTS) {
-        counts.addTo(Statistic.OUTSIDE_SQUARED_LOAD.getKey(2 * device + 1), squaredLoad);
-      }
+  private void addLoad(int row, OutsideTraffic kind, Share share) {
+    int device = share.device();
+    counts.addTo(
+        Statistic.OUTSIDE_LOAD_KIB.getKey(
+            kind.getCounterIndex(device, findMeteringPoint(row, device))),
+        share.scaleLoad(traits.getLoadKibibytes(row)));
+    long squaredLoad = share.scaleLoad(traits.computeSquaredLoad(row));
+    if (squaredLoad > 0 && kind != OutsideTraffic.TO_HOSTS) {
+      counts.addTo(Statistic.OUTSIDE_SQUARED_LOAD.getKey(2 * device), squaredLoad);
+    }
+    if (squaredLoad > 0 && kind != OutsideTraffic.FROM_HOSTS) {
+      counts.addTo(Statistic.OUTSIDE_SQUARED_LOAD.getKey(2 * device + 1), squaredLoad);
     }
   }
 
@@ -77,7 +82,8 @@ final class OutsideScan {
             : findNeighbor(chunks.exporters[row], ifindex);
     if (device >= topology.getSwitchCount()) {
       int meteringPoint =
-          findMeteringPoint(row, topology.listPossibleSwitches(device, chunks.exporters[row])[0]);
+          findMeteringPoint(
+              row, shares.listShares(device, chunks.exporters[row]).getFirst().device());
       counts.addTo(
           Statistic.OUTSIDE_HOST_LOAD_KIB.getKey(
               OutsideTraffic.getHostCounterIndex(device, direction, meteringPoint)),

@@ -59,6 +59,9 @@ public final class DrainProgress {
   /** True if the grant was released after the drain had ended. */
   private @Nullable Boolean isGrantReleased;
 
+  /** True if a window before the grant did not show the link in service. */
+  private @Nullable Boolean wasUnseenInService;
+
   @JsonCreator
   public DrainProgress(@JsonProperty("request") DrainRequest request) {
     this.request = request;
@@ -115,6 +118,13 @@ public final class DrainProgress {
   public void grantDrain(String reason, long timeMs) {
     changeState(State.GRANTED, reason);
     grantedMs = timeMs;
+  }
+
+  /** Notes whether a window of a pending drain shows the link in service. */
+  public void addPendingService(Service service) {
+    if (service != Service.IN_SERVICE) {
+      wasUnseenInService = true;
+    }
   }
 
   /**
@@ -207,7 +217,13 @@ public final class DrainProgress {
   public DrainQuery toQuery() {
     Long grantWindowMs =
         grantedMs == null || request.replayedMs() == null ? grantedMs : request.replayedMs();
-    return new DrainQuery(request.id(), request.target(), state, grantWindowMs, ignoredLinks);
+    return new DrainQuery(
+        request.id(),
+        request.target(),
+        state,
+        grantWindowMs,
+        ignoredLinks,
+        wasUnseenInService != null);
   }
 
   public Drain toDrain() {

@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param grantedMs in the time of the windows. In a replay, that of the request stands in for it
  * @param ignoredLinks the {@link DrainObservation#ignoredLinks} of its first observation, if any
+ * @param wasUnseenInService whether a window before the grant did not show the link in service
  */
 public record DrainQuery(
     String id,
     DrainTarget target,
     Drain.State state,
     @Nullable Long grantedMs,
-    @Nullable List<String> ignoredLinks) {
+    @Nullable List<String> ignoredLinks,
+    boolean wasUnseenInService) {
   public boolean isPending() {
     return state == Drain.State.PENDING;
   }

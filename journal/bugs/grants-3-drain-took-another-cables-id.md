@@ -1,4 +1,4 @@
-# grants-1: a drain took another cable's id while its own was absent from the inventory
+# grants-3: a drain took another cable's id while its own was absent from the inventory
 
 **Found by** an independent model testing the fixes of drains.
 

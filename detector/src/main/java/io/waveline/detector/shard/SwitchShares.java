@@ -1,0 +1,69 @@
+package io.waveline.detector.shard;
+
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RoutingView;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Divides the load of a flow without a path among the switches of its host. */
+final class SwitchShares {
+  /** The switch {@code device} has {@code fraction} of a host's traffic. */
+  record Share(int device, double fraction) {
+    long scaleLoad(long load) {
+      return fraction == 1 ? load : (long) Math.ceil(fraction * (double) load);
+    }
+  }
+
+  private final RoutingView routing;
+  private final Topology topology;
+  private final Map<Integer, List<Share>> sharesByAttachmentGroup = new HashMap<>();
+
+  SwitchShares(RoutingView routing) {
+    this.routing = routing;
+    topology = routing.getTopology();
+  }
+
+  /** A switch of {@code host} that is the flow's {@code exporter} has all of it. */
+  List<Share> listShares(int host, int exporter) {
+    return exporter != Topology.NONE && topology.isAttached(host, exporter)
+        ? List.of(new Share(exporter, 1))
+        : sharesByAttachmentGroup.computeIfAbsent(
+            topology.getAttachmentGroup(host),
+            _ -> divideTraffic(topology.listAttachedSwitches(host)));
+  }
+
+  /** Each upper switch divides its traffic evenly among those {@code racks} that it routes to. */
+  private List<Share> divideTraffic(int[] racks) {
+    int[][] senders = Arrays.stream(racks).mapToObj(this::listSenders).toArray(int[][]::new);
+    Map<Integer, Integer> rackCountBySender = new HashMap<>();
+    Arrays.stream(senders)
+        .flatMapToInt(Arrays::stream)
+        .forEach(sender -> rackCountBySender.merge(sender, 1, Integer::sum));
+    return IntStream.range(0, racks.length)
+        .mapToObj(
+            index ->
+                new Share(
+                    racks[index],
+                    racks.length == 1 || rackCountBySender.isEmpty()
+                        ? 1.0 / racks.length
+                        : Arrays.stream(senders[index])
+                                .mapToDouble(
+                                    sender -> 1.0 / rackCountBySender.getOrDefault(sender, 1))
+                                .reduce(0, Double::sum)
+                            / rackCountBySender.size()))
+        .toList();
+  }
+
+  private int[] listSenders(int rack) {
+    return topology
+        .listEgressLinks(rack)
+        .filter(link -> topology.getTier(topology.getTargetDevice(link)) > topology.getTier(rack))
+        .filter(link -> routing.isRouted(link ^ 1))
+        .map(topology::getTargetDevice)
+        .distinct()
+        .toArray();
+  }
+}
