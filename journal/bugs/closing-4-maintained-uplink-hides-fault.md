@@ -15,8 +15,8 @@ and the same single false advisory. In 100 other runs, 7 faults were not named b
 **What remains.** A fault beside a link in maintenance that is itself impaired can still be hidden, as in 4 of 30 runs. Two links that a maintenance leaves in series get a `link_set`.
 
 The tolerances of the impaired link's rate add up, so that its ACK channels explain the neighbor's stalls too. Dropping the tolerance of the joint fit for such a rival named both test cases, but was not kept, because it is a rule for one case
-and changed nothing in 19 random runs with two faults. The attempt in [maintained-ack-rate](maintained-ack-rate.md) names one of the two.
+and changed nothing in 19 random runs with two faults. The fix of [maintained-ack-rate](maintained-ack-rate.md) names one of the two.
 
-**Tests.** `PlannedWorkTest.uplinkInMaintenanceExplainsOnlyItsOwnFaults` and `MaintainedRateBoundTest`. `PlannedWorkTest.blackholeInMaintenanceHidesNoBlackholeOfTheOtherUplink` and `flappingInMaintenanceHidesNoBlackholeOfTheOtherUplink` are expected to fail.
+**Tests.** `PlannedWorkTest.uplinkInMaintenanceExplainsOnlyItsOwnFaults` and `MaintainedRateBoundTest`. `PlannedWorkTest.blackholeInMaintenanceHidesNoBlackholeOfTheOtherUplink` passes, and `flappingInMaintenanceHidesNoBlackholeOfTheOtherUplink` is expected to fail.
 
 **Cost.** Up to ten counters for each link in maintenance in a worker's summary.

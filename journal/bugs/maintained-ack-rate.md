@@ -7,7 +7,7 @@
 **Cause.** `WindowEvidence.fitRates` limits the rate of a link's ACK channels by the fitted rate of its data channels, unless the link has lost its traffic. Maintenance excludes the flows whose data certainly crosses the link, so that rate is too low.
 The ACK channels were held at 15% while 60% of the flows were blocked, and a healthy link explained the rest.
 
-**Attempt.** No link in maintenance gets that limit, since `MaintainedRateBound` has the rate of the excluded flows. Alone, this hid a neighbor's blackhole in 1 of 19 runs with two faults.
+**Fix.** No link in maintenance gets that limit, since `MaintainedRateBound` has the rate of the excluded flows. Alone, this hid a neighbor's blackhole in 1 of 19 runs with two faults.
 So `MaintainedRateBound.limitRates` also drops its factor of 1.2, which the flows' own tolerance repeats. That names the blackhole again. These runs of 110 s had fresh seeds, and were paired with commit efdfb3ca:
 
 | Runs | Before | With both changes |
@@ -18,7 +18,7 @@ So `MaintainedRateBound.limitRates` also drops its factor of 1.2, which the flow
 
 One run each of `week-stratified`, `mixed`, `loss`, `blackhole`, `dual-homed` and `bundles` had equal results. They have no maintenance.
 
-**Open.** The change was not kept, because of the fault that it no longer names: a blackhole of a tenth of the flows, beside one of 60% in maintenance (seed 42400043). Without that fault, the unchanged code gives the same seed a `switch` advisory
+**Cost.** One fault is no longer named: a blackhole of a tenth of the flows, beside one of 60% in maintenance (seed 42400043). Without that fault, the unchanged code gives the same seed a `switch` advisory
 for the healthy links with which the `link_set` had paired it.
 
-**Test.** `PlannedWorkTest.partialBlackholeInMaintenanceBlamesNoOtherUplink`, expected to fail.
+**Test.** `PlannedWorkTest.partialBlackholeInMaintenanceBlamesNoOtherUplink`.

@@ -10,7 +10,7 @@ import io.waveline.detector.scoring.Severity;
  * link could explain the slow flows of all its siblings.
  */
 final class AckRateBound {
-  private static final double MAX_RATE_RATIO = 1.2;
+  static final double MAX_RATE_RATIO = 1.2;
 
   private AckRateBound() {}
 
@@ -45,10 +45,16 @@ final class AckRateBound {
     }
   }
 
+  /** Returns {@link #computeConfidenceBound} with a tolerance for other kinds of flows. */
+  static double computeMaxRate(
+      double[] rates, double flowCount, double[] nullRates, int channel, int firstBand) {
+    return MAX_RATE_RATIO * computeConfidenceBound(rates, flowCount, nullRates, channel, firstBand);
+  }
+
   /**
    * Returns an upper bound of the rate of {@code channel} in the bands from {@code firstBand} on.
    */
-  static double computeMaxRate(
+  static double computeConfidenceBound(
       double[] rates, double flowCount, double[] nullRates, int channel, int firstBand) {
     double rate = 0;
     double nullRate = 0;
@@ -58,6 +64,6 @@ final class AckRateBound {
     }
     double exposure = Math.max(1, flowCount);
     double error = Math.sqrt((rate + nullRate + 1 / exposure) / exposure);
-    return MAX_RATE_RATIO * (rate + OpaqueExposures.CONFIDENCE_DEVIATIONS * error);
+    return rate + OpaqueExposures.CONFIDENCE_DEVIATIONS * error;
   }
 }

@@ -36,7 +36,7 @@ final class MaintainedRateBound {
    * it allows no error for mild outliers, whose chance variation exceeds the rate of a weak fault.
    */
   double computeRivalRate(int direction) {
-    return computeMaxRate(direction, Severity.MEDIUM)
+    return AckRateBound.MAX_RATE_RATIO * computeMaxRate(direction, Severity.MEDIUM)
         + WindowEvidence.CAUSE_RATE_FACTOR * excessRates[Cells.getCell(direction, Severity.MILD)];
   }
 
@@ -44,11 +44,14 @@ final class MaintainedRateBound {
   private double computeMaxRate(int direction, int firstBand) {
     return flowCounts[direction] == 0
         ? Double.POSITIVE_INFINITY
-        : AckRateBound.computeMaxRate(
+        : AckRateBound.computeConfidenceBound(
             excessRates, flowCounts[direction], nullRates, direction, firstBand);
   }
 
-  /** Scales down each channel of {@code rates}: first the deep bands, and then all bands. */
+  /**
+   * Scales down each channel of {@code rates}: first the deep bands, and then all bands. The limit
+   * has no tolerance, because {@link WindowEvidence.SlowFlow#addRates} adds one.
+   */
   void limitRates(double[] rates) {
     for (int channel = 0; channel < Cells.COUNT / BAND_COUNT; channel++) {
       for (int firstBand = Severity.MEDIUM; firstBand >= Severity.MILD; firstBand--) {

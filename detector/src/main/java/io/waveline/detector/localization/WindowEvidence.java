@@ -423,8 +423,8 @@ public final class WindowEvidence {
         }
       }
     }
-    // The data flows of a presumed cause are excluded or lost, so they bound nothing.
-    if (isOpaque() && !isPresumedCause) {
+    // The data flows of a link in maintenance are excluded or lost, so their fit bounds nothing.
+    if (isOpaque() && !isMaintained) {
       AckRateBound.limitRates(rates, exposures, bandRates);
     }
     if (maintainedBound != null) {

@@ -85,7 +85,6 @@ class PlannedWorkTest {
         "true; flow_fraction: 0.6, direction: both; 42000001",
         "false; flow_fraction: 0.3, direction: down; 42000006"
       })
-  @ExpectedFailure(bug = "maintained-ack-rate", message = "changes of healthy links")
   void partialBlackholeInMaintenanceBlamesNoOtherUplink(
       boolean exportsEveryHop, String impairment, int seed) throws IOException {
     SimulatedFabric fabric =
@@ -100,7 +99,6 @@ class PlannedWorkTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "closing-4", message = "changes beside an impaired link in maintenance")
   void blackholeInMaintenanceHidesNoBlackholeOfTheOtherUplink() throws IOException {
     assertAlarmBesideImpairedUplink("blackhole, flow_fraction: 0.3, direction: up");
   }
