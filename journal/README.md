@@ -150,6 +150,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [An added member ended the wait for an absent holder](bugs/added-member-ends-wait-for-fragments.md)
 - [The advisory of a slow host ended and returned](bugs/advisory-ends-while-host-is-slow.md)
 - [A slow host's advisory hid later loss of its link](bugs/advisory-hides-later-loss.md)
+- [alarms-3: a healthy cable that took a renamed link's former id inherited its alarm](bugs/alarms-3-reused-id-inherited-an-alarm.md)
 - [Cluster 11: alarms raised after a backup are not superseded](bugs/alarms-after-the-backup.md)
 - [Alarms despite port counters, and odds that were never measured](bugs/alarms-despite-counters.md)
 - [An Alertmanager restart lost a resolution](bugs/alertmanager-restart-loses-resolution.md)
@@ -335,7 +336,12 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [sFlow that a relay reported as dropped was counted later](bugs/future-sflow.md)
 - [Every second window of a gap is complete after one window of history](bugs/gap-after-one-window.md)
 - [gNMI: an entry that lost only its group was withdrawn](bugs/gnmi-deleted-group-leaf.md)
-- [grants-1: a drain took another cable's id while its own was absent from the inventory](bugs/grants-1-drain-took-another-cables-id.md)
+- [grants-1: half of a rack's outside traffic counted on a switch whose uplinks were drained](bugs/grants-1-outside-load-on-a-drained-partner.md)
+- [grants-2: the only healthy member of a bundle was granted](bugs/grants-2-only-healthy-member-granted.md)
+- [grants-3: a drain took another cable's id while its own was absent from the inventory](bugs/grants-3-drain-took-another-cables-id.md)
+- [grants-4: a rename during a rolling upgrade did not reach the drains](bugs/grants-4-rename-during-an-upgrade.md)
+- [grants-5: a drain of under 35 s of a cable with an alarm was never seen](bugs/grants-5-short-drain-was-not-seen.md)
+- [grants-6: a quiet host's cable that returned with its blackhole stayed `drained`](bugs/grants-6-returned-blackhole-stayed-drained.md)
 - [detector H5: a quiet link counted as monitored for minutes without a record](bugs/h05-quiet-link.md)
 - [Detector B7: any fit ruled out the unknown cause on a core link](bugs/hardly-a-harm.md)
 - [heavy-loss: switches that had always lost most datagrams left windows complete](bugs/heavy-loss.md)
@@ -415,12 +421,18 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A burst of link events stopped the watermarks of `routes derive`](bugs/link-event-burst.md)
 - [One link event out of order postponed all following ones](bugs/link-event-drift.md)
 - [One link event out of order ended `routes derive`](bugs/link-event-out-of-order.md)
+- [links-1: an inlet that fell behind made a Kafka backlog lose a punctual inlet's records](bugs/links-1-lagging-inlet-in-a-backlog.md)
+- [links-2: `export-skipped` of a topic omitted records that were written late](bugs/links-2-topic-export-omits-late-writes.md)
+- [links-3: `export-skipped` of a topic filtered a past period by the present inventory](bugs/links-3-topic-export-uses-present-inventory.md)
+- [links-4: the port errors of a host without an address of its own alarmed another host's cable](bugs/links-4-counters-of-a-host-without-an-address.md)
+- [links-5: a topic's export counted the sFlow copies of an inlet with a wrong clock](bugs/links-5-topic-export-counts-sflow-copies.md)
 - [LLDP: cables of management ports could be imported](bugs/lldp-management-vrf.md)
 - [The locale changed verdicts and digests](bugs/locale-changes-digests.md)
 - [Loss beside a slow host or a slow service was missed](bugs/loss-beside-slow-host.md)
 - [A node without the last checkpoint was ready](bugs/lost-checkpoint-while-ready.md)
 - [Lost flows ended an advisory, or kept an alarm open](bugs/lost-flows-in-life-cycle.md)
 - [Coverage ignored the incast that a lost rack sent](bugs/lost-rack-that-sends-an-incast.md)
+- [maintained-ack-rate: a partial blackhole in maintenance gets a healthy link named](bugs/maintained-ack-rate.md)
 - [maintained-partner: a healthy rack switch in maintenance hid loss on its partner's uplink](bugs/maintained-partner-hides-uplink-loss.md)
 - [Ten or more sequence counters in a stream looked like loss](bugs/many-template-counters.md)
 - [Of two clocks, the later one was the median](bugs/median-of-two-clocks.md)
