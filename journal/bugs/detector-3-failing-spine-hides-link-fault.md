@@ -18,7 +18,7 @@ In a fabric of two tiers and two spines, a mild fault on one uplink got a `switc
 
 **Cause.** The rack's uplink to the lossy spine voted as a slow sibling. It was also a cause within the group, so the flows that it slowed counted against the rack's host links too. A link with an alarm did neither, but the links of a failing switch get no alarm.
 
-**Fix.** `Siblings` treats a link to another switch with an open `switch` advisory like one with an alarm.
+**Fix.** `Siblings` treats a link to another switch with an open `switch` advisory like one with an alarm. That caused [alarms-2](alarms-2-second-failing-switch.md), whose fix replaced it.
 
 **What failed.** Using only the advisories that were proposed in the last three windows left gaps, in which the slow votes accumulated.
 

@@ -29,7 +29,7 @@ public final class SiblingEvidence {
   private static final double MAX_SIBLING_EVIDENCE = 6;
 
   /** A sibling is reported as slow from this evidence on. */
-  private static final double SLOW_SIBLING_EVIDENCE = 2;
+  static final double SLOW_SIBLING_EVIDENCE = 2;
 
   /** Stands for the evidence on the candidate itself and on a sibling with an open alarm. */
   static final float NOT_COMPARED = Float.POSITIVE_INFINITY;
@@ -73,6 +73,13 @@ public final class SiblingEvidence {
                   -MAX_SUM,
                   MAX_SUM);
     }
+  }
+
+  /** Returns the evidence on the sibling at {@code index}, or 0 if it was not compared. */
+  float getSum(int group, int index) {
+    return index < sums[group].length && sums[group][index] != NOT_COMPARED
+        ? sums[group][index]
+        : 0;
   }
 
   public Vote countVotes(int group) {

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -199,20 +200,20 @@ public final class Siblings {
 
   /** Returns whether {@code sibling} takes part in the tests of {@code link}. */
   private boolean isCompared(int link, int sibling) {
-    return sibling != link && !watchlist.hasOpenAlarm(sibling) && !hasOtherSwitch(link, sibling);
+    return sibling != link && !watchlist.hasOpenAlarm(sibling);
   }
 
-  /** Returns whether {@code sibling} leads to a failing switch that {@code link} does not have. */
-  private boolean hasOtherSwitch(int link, int sibling) {
-    for (int end = 0; end < 2; end++) {
-      int device = getEndDevice(topology, sibling, end);
-      if (failingSwitches.get(device)
-          && device != getEndDevice(topology, link, 0)
-          && device != getEndDevice(topology, link, 1)) {
-        return true;
-      }
-    }
-    return false;
+  /** Returns the end of {@code sibling} at a failing switch that {@code link} does not have. */
+  private OptionalInt findOtherSwitchEnd(int link, int sibling) {
+    return IntStream.range(0, 2)
+        .filter(
+            end -> {
+              int device = getEndDevice(topology, sibling, end);
+              return failingSwitches.get(device)
+                  && device != getEndDevice(topology, link, 0)
+                  && device != getEndDevice(topology, link, 1);
+            })
+        .findFirst();
   }
 
   /** Adds this window's evidence on each sibling to the candidate's episode. */
@@ -238,14 +239,34 @@ public final class Siblings {
         IntOpenHashSet.toSet(
             IntStream.of(directedLinks)
                 .map(link -> link >> 1)
-                .filter(link -> sumTiers(link) == sumTiers(candidate.getLink()))
-                .filter(link -> !hasOtherSwitch(candidate.getLink(), link)));
+                .filter(link -> sumTiers(link) == sumTiers(candidate.getLink())));
     links.remove(candidate.getLink());
     int pattern = candidate.getPattern();
     int firstBand = findFirstBand(candidate.getEpisode(), pattern);
     float[] increments = new float[directedLinks.length];
     float[] noCounts = new float[Cells.COUNT];
+    BitSet testedIndexes = new BitSet();
     for (int index = 0; index < increments.length; index++) {
+      int link = directedLinks[index] >> 1;
+      OptionalInt end = findOtherSwitchEnd(candidate.getLink(), link);
+      if (end.isPresent() && isCompared(candidate.getLink(), link)) {
+        SiblingExcess excess =
+            subtractSwitchRate(link, end.getAsInt(), shared.getOrDefault(link, noCounts));
+        float sum = candidate.getEpisode().siblings.getSum(group, index);
+        // The switch's rate can include a cause of the group, so the sum never favors health.
+        increments[index] =
+            Math.min(-sum, testSibling(evidence, pattern, firstBand, directedLinks[index], excess));
+        testedIndexes.set(index);
+        // Unless the sibling is slower than its switch, it is no cause within the group.
+        if (sum + increments[index] > -SiblingEvidence.SLOW_SIBLING_EVIDENCE) {
+          links.remove(link);
+        }
+      }
+    }
+    for (int index = 0; index < increments.length; index++) {
+      if (testedIndexes.get(index)) {
+        continue;
+      }
       int link = directedLinks[index] >> 1;
       if (isCompared(candidate.getLink(), link)
           && links.contains(link)
@@ -412,6 +433,36 @@ public final class Siblings {
     }
     for (int cell = 0; cell < own.length; cell++) {
       own[cell] += others[cell];
+    }
+    return new SiblingExcess(own, shared, new float[Cells.COUNT]);
+  }
+
+  /**
+   * Returns the outliers of the sibling {@code link} beyond the rate on the other links of the
+   * failing switch at its {@code end}.
+   *
+   * @param shared by cell: the sibling's outliers that the candidate explains
+   */
+  private SiblingExcess subtractSwitchRate(int link, int end, float[] shared) {
+    LinkCounts counts = observation.counts();
+    int[] switchLinks = listSiblings(topology, link, end);
+    float[] own = new float[Cells.COUNT];
+    for (int cell = 0; cell < own.length; cell++) {
+      int channel = cell / BAND_COUNT;
+      int band = cell % BAND_COUNT;
+      double outlierCount = 0;
+      double exposure = 0;
+      for (int other : switchLinks) {
+        if (isCompared(link, other >> 1)) {
+          outlierCount += counts.getOutlierCount(other >> 1, channel ^ (other & 1), band);
+          exposure += counts.getExposure(other >> 1, channel ^ (other & 1), band);
+        }
+      }
+      own[cell] =
+          (float)
+              (counts.getOutlierCount(link, channel, band)
+                  - counts.getExposure(link, channel, band) * outlierCount / Math.max(1, exposure)
+                  - shared[cell]);
     }
     return new SiblingExcess(own, shared, new float[Cells.COUNT]);
   }
