@@ -14,7 +14,7 @@
 - `SingleOutage` finds the longest run of stalled flows on the uplink. A fault that has 20 nats outside that run and its backoff is no single stop. In the 58 wins that 120 stops had, the flows outside never gave over 0 nats.
 - Local flows count only if a far higher share of them passes than of the uplink's flows, each against its baseline. That evidence is summed over the episode, in version 11 of the section `watchlist`, and the threshold is 6 nats.
 
-**What failed.** Without a limit on the time between two outages, two stops of one switch that were 46 and 78 s apart raised an alarm, in 2 of 30 fresh runs of `sole-uplink-upgrade`. Only the flows of the fault's latest 30 s therefore count. Two stops within that time can still raise one, if the rack has too few local flows to show them.
+**What failed.** Without a limit on the time between two outages, two stops of one switch that were 46 and 78 s apart raised an alarm, in 2 of 30 fresh runs of `sole-uplink-upgrade`. Only the flows of the fault's latest 30 s therefore count. Two stops within that time still raised one, which [alarms-1](alarms-1-two-stops-blame-uplink.md) fixed.
 
 **Test.** `sole-uplink-upgrade:31000010012` covers the two stops. The reported runs are `sole-uplink-stop:11994` and `sole-uplink-faults:7085` in `regressions/runs.txt`, which failed before. The two faults of 35 s get their alarms after 10 and 15 s.
 

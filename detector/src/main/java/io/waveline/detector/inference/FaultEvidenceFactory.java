@@ -261,6 +261,7 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
             ? fault.findLatestStartMs()
             : Long.MAX_VALUE,
         StoppedSwitches.mayBeStoppedBelow(candidate, fault, observation),
+        fault.flows().findLatestImpairmentMs(fault.fit()),
         Collections.unmodifiableMap(margins));
   }
 }

@@ -35,6 +35,9 @@ final class StoppedSwitches {
   /** Every flow of a switch with two links crosses both. */
   private static final int MIN_LINK_COUNT = 3;
 
+  /** An upgrade and its rollback, or a switchover and its return, stop a switch this often. */
+  private static final int MAX_STOP_COUNT = 2;
+
   /** A stopped switch passes at most this multiple of the uplink's share of its local flows. */
   private static final double MAX_PASSED_SHARE_RATIO = 2;
 
@@ -122,15 +125,17 @@ final class StoppedSwitches {
   /**
    * Returns whether the candidate is the only uplink of its lower switch with flows, and a stop of
    * that switch is not ruled out. Such a link explains nearly all stalls on the downlinks, so that
-   * they cannot vote. A stop is one outage of all flows, including those between the downlinks.
+   * they cannot vote. A stop is an outage of all flows, including those between the downlinks.
    */
   static boolean mayBeStoppedBelow(Candidate candidate, LinkFault fault, Observation observation) {
     if (!isSoleUplink(candidate.getLink(), observation)) {
       return false;
     }
-    // A switch can stop twice, so the local flows may also refute the link's fault.
+    // A switch can stop more often, so the local flows may also refute the link's fault.
     return candidate.getEpisode().getForwardingEvidence()
-        < (fault.exceedsSingleOutage() ? -MIN_FORWARDING_EVIDENCE : MIN_FORWARDING_EVIDENCE);
+        < (fault.exceedsOutages(MAX_STOP_COUNT)
+            ? -MIN_FORWARDING_EVIDENCE
+            : MIN_FORWARDING_EVIDENCE);
   }
 
   /**

@@ -98,6 +98,7 @@ public record FaultEvidence(
    *     ones, show the fault; {@link Long#MAX_VALUE} if the link has no redundant cable
    * @param mayBeStoppedSwitch whether the link is its switch's only uplink with flows, and the
    *     flows do not rule out a stop of that switch
+   * @param latestImpairmentMs the time of the latest flow that adds to the evidence for the fault
    * @param margins by the name of each other cause: the evidence for the fault against it
    */
   public record Flows(
@@ -113,6 +114,7 @@ public record FaultEvidence(
       double hostActivityEvidence,
       long ownStallsUntilMs,
       boolean mayBeStoppedSwitch,
+      long latestImpairmentMs,
       Map<String, Double> margins) {}
 
   /**

@@ -93,6 +93,9 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   static final int LASTING_WIN_COUNT = 10;
 
+  /** While an outage lasts, its latest reported stall is usually no older than this. */
+  private static final long MAX_STALL_REPORT_DELAY_MS = 2 * Windows.LENGTH_MS;
+
   /** A fault needs about this many windows for its first win. */
   private static final int USUAL_UNDECIDED_WINDOWS = 6;
 
@@ -328,8 +331,10 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   /** A switch that stays stopped is found by the flows of its downlinks in the meantime. */
   private Optional<Doubt> checkStoppedSwitch() {
-    // A flapping link does not win in consecutive windows.
-    long windowCount = 1 + (evidence.windowEndMs() - state.firstWinMs()) / Windows.LENGTH_MS;
+    // A flapping link does not win in consecutive windows, and past outages can still win.
+    long untilMs =
+        Math.min(evidence.windowEndMs(), flows.latestImpairmentMs() + MAX_STALL_REPORT_DELAY_MS);
+    long windowCount = 1 + (untilMs - state.firstWinMs()) / Windows.LENGTH_MS;
     return Doubt.STOPPED_SWITCH.keepUnless(
         !flows.mayBeStoppedSwitch()
             || evidence.source() != Source.FLOW_DURATIONS

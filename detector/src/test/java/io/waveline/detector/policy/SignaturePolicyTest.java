@@ -37,6 +37,7 @@ class SignaturePolicyTest {
   private boolean hasSubmillisecondDurations;
   private boolean hasRisenLoad;
   private boolean mayBeStoppedSwitch;
+  private long impairmentEndMs = Long.MAX_VALUE;
   private boolean hasFlowSurge;
   private double affectedShare = 1;
   private double delayMs = 2;
@@ -505,6 +506,14 @@ class SignaturePolicyTest {
     assertThat(findAlarmWindow()).hasValue(SignaturePolicy.LASTING_WIN_COUNT);
   }
 
+  @Test
+  void raisesNoAlarmOnASoleUplinkForOutagesThatEndedDuringTheWait() {
+    symptom = Symptom.FLAPPING;
+    mayBeStoppedSwitch = true;
+    impairmentEndMs = ONSET_MS + 30_000;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
   private void setHostLoss() {
     isHostLink = true;
     symptom = Symptom.LOSS;
@@ -579,6 +588,7 @@ class SignaturePolicyTest {
             hostActivityEvidence,
             /* ownStallsUntilMs= */ Long.MAX_VALUE,
             mayBeStoppedSwitch,
+            Math.min(impairmentEndMs, ONSET_MS + window * Windows.LENGTH_MS),
             margins));
   }
 }

@@ -14,6 +14,7 @@ import io.waveline.detector.attribution.model.Mechanism;
 import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.detector.attribution.sample.SingleOutage;
 import io.waveline.window.verdict.Symptom;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -175,14 +176,16 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
   }
 
   /**
-   * Returns whether the fault's latest flows also show it outside their longest {@link
-   * SingleOutage}.
+   * Returns whether the fault's latest flows also show it outside their {@code outageCount} longest
+   * {@link SingleOutage}s.
    */
-  public boolean exceedsSingleOutage() {
+  public boolean exceedsOutages(int outageCount) {
     long fromMs = flows.findLatestImpairmentMs(fit) - MAX_OUTAGE_INTERVAL_MS;
     FlowSelection latest = flows.filterFlows(flow -> flow.getExposureMs() >= fromMs);
-    SingleOutage longest = SingleOutage.findLongest(latest.listFlows());
-    return latest.filterFlows(flow -> !longest.explainsFlow(flow)).sumLogRatios(fit)
+    List<SingleOutage> outages = SingleOutage.listLongest(latest.listFlows(), outageCount);
+    return latest
+            .filterFlows(flow -> outages.stream().noneMatch(outage -> outage.explainsFlow(flow)))
+            .sumLogRatios(fit)
         >= ONSET_EVIDENCE;
   }
 

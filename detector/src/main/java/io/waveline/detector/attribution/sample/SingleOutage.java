@@ -1,5 +1,6 @@
 package io.waveline.detector.attribution.sample;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** An interval in which nearly all flows that began on a link between switches stalled. */
@@ -13,11 +14,23 @@ public record SingleOutage(long fromMs, long toMs) {
   /** A flow that is acknowledged in time outweighs this many stalled flows. */
   private static final int ACKNOWLEDGED_FLOW_WEIGHT = 3;
 
+  /** Returns the {@code outageCount} longest outages of {@code flows}, which may be empty. */
+  public static List<SingleOutage> listLongest(List<LinkFlow> flows, int outageCount) {
+    List<SingleOutage> outages = new ArrayList<>();
+    List<LinkFlow> remainingFlows = new ArrayList<>(flows);
+    while (outages.size() < outageCount) {
+      SingleOutage outage = findLongest(remainingFlows);
+      outages.add(outage);
+      remainingFlows.removeIf(flow -> Stalls.isStalled(flow) && outage.explainsFlow(flow));
+    }
+    return outages;
+  }
+
   /**
    * Returns the run of {@code flows} with most stalled and fewest acknowledged ones. A flow that
    * may have taken another link does not end a run.
    */
-  public static SingleOutage findLongest(List<LinkFlow> flows) {
+  private static SingleOutage findLongest(List<LinkFlow> flows) {
     SingleOutage longest = new SingleOutage(0, 0);
     double maxSum = 0;
     double sum = 0;
