@@ -8,6 +8,8 @@
 
 **Fix.** The fault must show outside its two longest outages. The wait counts only up to 10 s after the latest stalled flow.
 
+**What failed.** Requiring a third outage everywhere delayed the alarm of an aggregation switch's flapping uplink in `mice:1294`, until a second fault made its spine the suspect. Above the racks, other switches meter the local flows, so a second outage suffices if those flows do not stall.
+
 **Test.** `two-stops:5100664` in `regressions/runs.txt`, which failed before, and `SignaturePolicyTest.raisesNoAlarmOnASoleUplinkForOutagesThatEndedDuringTheWait`.
 
 **Cost.** In 44 runs of `regressions/two-stops.yaml`, false alarms fell from 27 to 0; analysis version 13 had 16. Of 56 blackholes and flapping faults of 30 to 62 s on only uplinks, 53 got an alarm instead of 55, on average 2.5 s later; analysis version 13 had 46. The fix was developed on these runs.

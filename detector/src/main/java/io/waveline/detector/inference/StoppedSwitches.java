@@ -38,6 +38,9 @@ final class StoppedSwitches {
   /** An upgrade and its rollback, or a switchover and its return, stop a switch this often. */
   private static final int MAX_STOP_COUNT = 2;
 
+  /** The stall rate of a working switch's local flows, as a share of its blocked uplink's. */
+  private static final double FORWARDING_RATE_RATIO = 0.07;
+
   /** A stopped switch passes at most this multiple of the uplink's share of its local flows. */
   private static final double MAX_PASSED_SHARE_RATIO = 2;
 
@@ -131,11 +134,33 @@ final class StoppedSwitches {
     if (!isSoleUplink(candidate.getLink(), observation)) {
       return false;
     }
+    int stopCount = lacksLocalStalls(candidate.getLink(), observation) ? 1 : MAX_STOP_COUNT;
     // A switch can stop more often, so the local flows may also refute the link's fault.
     return candidate.getEpisode().getForwardingEvidence()
-        < (fault.exceedsOutages(MAX_STOP_COUNT)
-            ? -MIN_FORWARDING_EVIDENCE
-            : MIN_FORWARDING_EVIDENCE);
+        < (fault.exceedsOutages(stopCount) ? -MIN_FORWARDING_EVIDENCE : MIN_FORWARDING_EVIDENCE);
+  }
+
+  /**
+   * Returns whether the local flows of the switch below {@code uplink} stall far less often than
+   * the uplink's in this window. That is no evidence at a rack switch, the only one to meter them.
+   */
+  private static boolean lacksLocalStalls(int uplink, Observation observation) {
+    Topology topology = observation.getTopology();
+    if (listEgressLinks(uplink, /* isDownward= */ true, topology)
+        .anyMatch(egressLink -> topology.isHostLink(egressLink >> 1))) {
+      return false;
+    }
+    LinkCounts counts = observation.counts();
+    LinkFlows flows = countDirectedFlows(2 * uplink, counts);
+    double expectedCount =
+        countLocalFlows(uplink, topology, link -> countDirectedFlows(link, counts).flowCount)
+            * flows.stalledCount
+            / Math.max(1, flows.flowCount);
+    double stalledCount =
+        countLocalFlows(uplink, topology, link -> countDirectedFlows(link, counts).stalledCount);
+    return (1 - FORWARDING_RATE_RATIO) * expectedCount
+            + stalledCount * FastLog.log(FORWARDING_RATE_RATIO)
+        >= MIN_FORWARDING_EVIDENCE;
   }
 
   /**
