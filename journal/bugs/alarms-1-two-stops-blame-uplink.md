@@ -12,6 +12,6 @@
 
 **Test.** `two-stops:5100664` in `regressions/runs.txt`, which failed before, and `SignaturePolicyTest.raisesNoAlarmOnASoleUplinkForOutagesThatEndedDuringTheWait`.
 
-**Cost.** In 44 runs of `regressions/two-stops.yaml`, false alarms fell from 27 to 0; analysis version 13 had 16. Of 56 blackholes and flapping faults of 30 to 62 s on only uplinks, 53 got an alarm instead of 55, on average 2.5 s later; analysis version 13 had 46. The fix was developed on these runs.
+**Cost.** In 44 runs of `regressions/two-stops.yaml`, false alarms fell from 27 to 0; analysis version 13 had 16. Of 56 blackholes and flapping faults of 30 to 62 s on only uplinks, 53 got an alarm instead of 55, on average 2.5 s later; analysis version 13 had 46. The fix was developed on these runs. On 12 fresh seeds each, false alarms were 0 against 5 of analysis version 13, and all 24 faults got an alarm in both, on average 5 s later now.
 
 **Limit.** Without enough local flows, a switch that stops three times within 30 s, or again when the wait expires, has the records of a flapping uplink.

@@ -13,3 +13,5 @@
 **Test.** `second-failing-switch:5102944` in `regressions/runs.txt`, which failed before.
 
 **Cost.** In 44 runs with two failing switches, alarms on their links fell from 22 to 2; analysis version 13 had 2. The fix was developed on these runs.
+
+**Still open.** In one of those two runs, both switches lose 10%, and analysis version 13 has no alarm. An uplink of the rack switch gets one 3 s after the end of that switch's failure. The run is `second-failing-switch:41000005944` in `known-failures.txt`, under duty-6. In 12 fresh runs, no link got an alarm.
