@@ -64,6 +64,30 @@ final class UnknownSendersTest {
   }
 
   @Test
+  void countsTheBacklogOfASenderThatStartedDuringAPauseOfTheAnalyzers() {
+    TestSender first = startLiveSender();
+    cluster.getMachine(0).pause();
+    cluster.simulation.runFor(35_000);
+    cluster.getMachine(0).resume();
+
+    assertBothBacklogsCount(first, 1, 10_000);
+  }
+
+  @Test
+  void waitsForTheWholeTimeoutAfterAnOutageEarlyInAnAttempt() {
+    TestSender first = startLiveSender();
+    cluster.getMachine(0).kill();
+    cluster.startNode(0);
+    cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
+    cluster.simulation.runFor(8_000);
+    cluster.simulation.getMachine("first").pause();
+    cluster.simulation.runFor(35_000);
+    cluster.simulation.getMachine("first").resume();
+
+    assertBothBacklogsCount(first, 1, 10_000);
+  }
+
+  @Test
   void waitsForNoUnknownSenderAfterAShortFailure() {
     TestSender sender = startLiveSender();
     // Its heartbeats show that senders can reach the cluster.

@@ -6,6 +6,7 @@ import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.FeedOffsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -32,40 +33,51 @@ final class DiscoveryTimer {
     ANY_INPUT
   }
 
-  /** Tells the timer of an earlier attempt in this outage from that of an earlier outage. */
-  private final long lastPublishedMs;
-
+  private final LongSupplier clock;
   private Trigger trigger;
+
+  /** The duration of the current or last wait, or 0 if there has been none. */
   private long elapsedMs;
 
   /** The time since the cluster last had a majority and heard a sender. */
   private long outageMs;
 
+  /**
+   * The last time at which the cluster had a majority, heard a sender and awaited no unknown one.
+   * The next attempt measures an outage from it, because windows also wait without an outage.
+   */
+  private long lastReachableMs;
+
   DiscoveryTimer(Trigger trigger, List<SenderDelay> delays) {
-    this(trigger, delays, 0, 0);
+    this(trigger, delays, () -> 0, 0);
   }
 
   private DiscoveryTimer(
-      Trigger historyTrigger, List<SenderDelay> delays, long lastPublishedMs, long unpublishedMs) {
-    this.lastPublishedMs = lastPublishedMs;
-    boolean followsOutage = historyTrigger == Trigger.NONE && unpublishedMs >= MIN_OUTAGE_MS;
-    trigger = followsOutage ? Trigger.LIVE_INPUT : historyTrigger;
-    outageMs = trigger == Trigger.NONE ? unpublishedMs : 0;
-    elapsedMs =
-        delays.stream()
-            .filter(delay -> delay.senderId().equals(DELAY_ID))
-            .filter(delay -> !followsOutage || delay.highestWatermarkMs() == lastPublishedMs)
-            .mapToLong(SenderDelay::usedGraceMs)
-            .sum();
+      Trigger historyTrigger, List<SenderDelay> delays, LongSupplier clock, long lastPublishedMs) {
+    this.clock = clock;
+    trigger = historyTrigger;
+    lastReachableMs = lastPublishedMs;
+    for (SenderDelay delay : delays) {
+      if (delay.senderId().equals(DELAY_ID)) {
+        elapsedMs = delay.usedGraceMs();
+        lastReachableMs = Math.max(lastPublishedMs, delay.highestWatermarkMs());
+      }
+    }
+    if (historyTrigger == Trigger.NONE) {
+      elapsedMs = elapsedMs < TIMEOUT_MS ? elapsedMs : 0;
+      trigger = elapsedMs > 0 ? Trigger.LIVE_INPUT : Trigger.NONE;
+      extendOutage(Math.max(0, clock.getAsLong() - lastReachableMs));
+    }
   }
 
-  /** {@code nowMs} is by the clock that dates the commits. */
-  static DiscoveryTimer createTimer(ClusterState state, List<SenderDelay> delays, long nowMs) {
+  /** {@code clock} is the one that dates the commits. */
+  static DiscoveryTimer createTimer(
+      ClusterState state, List<SenderDelay> delays, LongSupplier clock) {
     CommittedWindow last = state.getLastWindow();
+    long nowMs = clock.getAsLong();
     long publishedMs =
         last == null ? nowMs : Objects.requireNonNullElse(last.line().publishedMs(), nowMs);
-    return new DiscoveryTimer(
-        selectTrigger(state), delays, publishedMs, Math.max(0, nowMs - publishedMs));
+    return new DiscoveryTimer(selectTrigger(state), delays, clock, publishedMs);
   }
 
   private static Trigger selectTrigger(ClusterState state) {
@@ -90,13 +102,18 @@ final class DiscoveryTimer {
     }
   }
 
-  void endOutage() {
+  /**
+   * Records {@code durationMs} in which the cluster had a majority and heard a sender. The wait
+   * advances only if {@code hasInput}.
+   */
+  void advanceTime(long durationMs, boolean hasInput) {
     outageMs = 0;
-  }
-
-  /** Records {@code durationMs} in which the cluster had a majority, and a sender had input. */
-  void advanceTime(long durationMs) {
-    elapsedMs = Math.min(TIMEOUT_MS, elapsedMs + durationMs);
+    if (trigger != Trigger.NONE && hasInput) {
+      elapsedMs = Math.min(TIMEOUT_MS, elapsedMs + durationMs);
+    }
+    if (trigger == Trigger.NONE || elapsedMs >= TIMEOUT_MS) {
+      lastReachableMs = clock.getAsLong();
+    }
   }
 
   boolean isRunning(boolean hasLiveInput) {
@@ -105,8 +122,8 @@ final class DiscoveryTimer {
   }
 
   Stream<SenderDelay> listDelays() {
-    return trigger == Trigger.NONE || elapsedMs == 0
+    return elapsedMs == 0 && lastReachableMs == 0
         ? Stream.empty()
-        : Stream.of(new SenderDelay(DELAY_ID, elapsedMs, 0, lastPublishedMs));
+        : Stream.of(new SenderDelay(DELAY_ID, elapsedMs, 0, lastReachableMs));
   }
 }

@@ -338,11 +338,8 @@ public final class SenderTracker {
   void advanceDiscovery(long elapsedMs, boolean hasMajority) {
     if (!hasMajority || senders.values().stream().noneMatch(Sender::isLive)) {
       discovery.extendOutage(elapsedMs);
-      return;
-    }
-    discovery.endOutage();
-    if (hasInput()) {
-      discovery.advanceTime(elapsedMs);
+    } else {
+      discovery.advanceTime(elapsedMs, hasInput());
     }
   }
 

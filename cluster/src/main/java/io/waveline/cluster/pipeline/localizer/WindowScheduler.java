@@ -62,6 +62,10 @@ public final class WindowScheduler {
   private long openWindowMs;
 
   private long ageMs;
+
+  /** The monotonic time from which a delay of the next tick counts as a pause of the process. */
+  private long nextTickMs;
+
   private boolean probing;
   private boolean ownersAnswered;
 
@@ -86,7 +90,7 @@ public final class WindowScheduler {
             state.getSenders(),
             RouteFeedTimer.selectSenderDelays(assignment.senderDelays()),
             DiscoveryTimer.createTimer(
-                state, assignment.senderDelays(), DrainTimer.getClusterTimeMs(services)));
+                state, assignment.senderDelays(), () -> DrainTimer.getClusterTimeMs(services)));
     this.drains = new DrainTimer(services);
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
     this.speeds = new SpeedComparison(services, root, assignment.attempt());
@@ -108,6 +112,7 @@ public final class WindowScheduler {
             assignment.attempt(),
             () -> services.loop().execute(this::onStateChanged));
     this.openWindowMs = state.getNextWindowStartMs();
+    this.nextTickMs = services.loop().getMonotonicMs() + TICK_MS;
     steps.start();
     // Opens the connections of the first commit while senders still resend.
     services.blobs().replicate(List.of(), _ -> {}, _ -> {});
@@ -139,6 +144,8 @@ public final class WindowScheduler {
   }
 
   public void onTick() {
+    recordPause();
+    nextTickMs = services.loop().getMonotonicMs() + TICK_MS;
     ageMs += TICK_MS;
     senders.advanceTime(TICK_MS);
     senders.advanceDiscovery(TICK_MS, services.membership().isReady());
@@ -220,7 +227,17 @@ public final class WindowScheduler {
         : senders.findFirstWindowMs();
   }
 
+  /** A paused process has no ticks and hears no sender. Heartbeats can precede its next tick. */
+  private void recordPause() {
+    long pauseMs = services.loop().getMonotonicMs() - nextTickMs;
+    if (pauseMs > 0) {
+      nextTickMs += pauseMs;
+      senders.advanceDiscovery(pauseMs, /* hasMajority= */ false);
+    }
+  }
+
   private void freezeDeliveredWindows() {
+    recordPause();
     if (!closed && openWindowMs < state.getNextWindowStartMs()) {
       // The prepared step is that of a gap's first window.
       openWindowMs = state.getNextWindowStartMs();
