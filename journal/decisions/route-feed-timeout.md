@@ -17,7 +17,7 @@ The timer travels to the next attempt as one more `SenderDelay`, which needed no
 - **Senders.** Their timeouts stand still while the routes do, so the dead region's relay would have cost another 10 s after the feed. They resume
   at 35 s. On real processes the relay expired 0.5 s before the feed, and the longest lag was 48 s, of which 3 s is the relay's usual delay.
 - **No feed at all.** The localizer then advances the routing watermark for each window. That watermark was what kept a sender with a wrong clock from
-  closing future windows, so the advance stops at the analyzers' confirmed time.
+  closing future windows, so the advance stops at the analyzers' confirmed time, or at a bound that no clock step affects (bugs/simulation-1848-feed-timeout-after-a-clock-step.md).
 - **A new cluster** first waited for its first routes without a limit, because windows without any route only consume the relays' spools. Its feeds
   now expire like any other (bugs/known-36-cluster-without-routes.md).
 

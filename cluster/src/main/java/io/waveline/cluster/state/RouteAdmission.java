@@ -18,7 +18,7 @@ public final class RouteAdmission {
   public static final int MAX_BATCH_BYTES = 60 << 20;
 
   /** A watermark postpones all updates that follow it to its own time. */
-  private static final long MAX_LEAD_MS = 5_000;
+  public static final long MAX_LEAD_MS = 5_000;
 
   /** How far a batch may advance the routing watermark on a node whose clock is behind it. */
   private static final long MAX_UNVERIFIED_STEP_MS = 600_000;

@@ -79,6 +79,38 @@ class RouteFeedTimeoutTest {
   }
 
   @Test
+  void newAttemptDuringTheWaitForAFeedAwaitsNoUnknownSenders() {
+    senders.keySet().forEach(sender -> sender.sender.setLiveWatermarkSource(this::getTimeMs));
+    runSeconds(40);
+    feeds.remove(List.of("west"));
+    runSeconds(42);
+    assertThat(getState().getExpiredRouteFeeds()).isEmpty();
+    long nextWindowStartMs = getState().getNextWindowStartMs();
+    cluster.getMachine(cluster.getLocalizerId()).kill();
+
+    runSeconds(10);
+
+    assertThat(getState().getNextWindowStartMs()).isGreaterThan(nextWindowStartMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void feedExpiresAfterClocksStepBackAndNoFutureWindowIsPublished(int wrongClockCount) {
+    runSeconds(20);
+    feeds.clear();
+    for (int index = 0; index < wrongClockCount; index++) {
+      cluster.getMachine((cluster.getLocalizerId() + index) % 3).jumpWallClock(-600_000);
+    }
+
+    assertThat(runSeconds(90)).isBetween(45_000L, 60_000L);
+
+    senders.keySet().forEach(sender -> sender.advanceWatermark(1_000));
+    senders.clear();
+    runSeconds(30);
+    assertThat(getState().getNextWindowStartMs()).isBetween(getTimeMs() - 15_000, getTimeMs());
+  }
+
+  @Test
   void withoutAnyFeedSendersStillExpireAndNoFutureWindowIsPublished() {
     feeds.clear();
     feeds.put(List.of(), LongUnaryOperator.identity());

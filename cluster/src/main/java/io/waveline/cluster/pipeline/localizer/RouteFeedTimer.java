@@ -6,6 +6,7 @@ import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.SenderDelay;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
+import io.waveline.cluster.state.RouteAdmission;
 import io.waveline.cluster.state.RouteLog;
 import io.waveline.common.Windows;
 import java.util.List;
@@ -44,6 +45,12 @@ public final class RouteFeedTimer {
   private long lastWatermarkMs;
   private boolean isProposing;
 
+  /**
+   * A lower bound of the present that no step of a wall clock affects: a committed routing
+   * watermark, less its possible lead, plus the ticks since then.
+   */
+  private long minTimeMs = RouteLog.NO_WATERMARK;
+
   RouteFeedTimer(NodeServices services, SenderTracker senders, List<SenderDelay> delays) {
     this.services = services;
     this.state = services.state();
@@ -55,6 +62,8 @@ public final class RouteFeedTimer {
         lastWatermarkMs = delay.highestWatermarkMs();
       }
     }
+    creditAdvance();
+    raiseMinTime(delayMs);
   }
 
   static List<SenderDelay> selectSenderDelays(List<SenderDelay> delays) {
@@ -70,10 +79,17 @@ public final class RouteFeedTimer {
 
   /** {@code openWindowMs} is the first window that is not frozen, or {@code NO_WINDOW}. */
   void onTick(long openWindowMs) {
+    if (minTimeMs != RouteLog.NO_WATERMARK) {
+      minTimeMs += TICK_MS;
+    }
     creditAdvance();
+    raiseMinTime(0);
+    if (lacksRoutes(openWindowMs, senders.findHighestInputMs())) {
+      // Without samples, this node's clock alone would decide whether the window is in the future.
+      services.stateLog().getClocks().requestSamples();
+    }
     if (isWindowWaiting(openWindowMs)) {
       delayMs += TICK_MS;
-      services.stateLog().getClocks().requestSamples();
     }
   }
 
@@ -125,16 +141,30 @@ public final class RouteFeedTimer {
       delayMs = 0;
     } else if (watermarkMs > lastWatermarkMs) {
       delayMs = Math.max(0, delayMs - (watermarkMs - lastWatermarkMs));
+    } else if (watermarkMs < lastWatermarkMs) {
+      // The former watermark may have been in the future.
+      minTimeMs = RouteLog.NO_WATERMARK;
     }
     lastWatermarkMs = watermarkMs;
   }
 
-  private boolean isWindowWaiting(long openWindowMs) {
+  /** The routing watermark has been at most the present for {@code ageMs}, apart from its lead. */
+  private void raiseMinTime(long ageMs) {
+    if (lastWatermarkMs != RouteLog.NO_WATERMARK) {
+      minTimeMs = Math.max(minTimeMs, lastWatermarkMs - RouteAdmission.MAX_LEAD_MS + ageMs);
+    }
+  }
 
+  private boolean isWindowWaiting(long openWindowMs) {
+    return lacksRoutes(openWindowMs, Math.min(senders.findHighestInputMs(), getClusterTimeMs()));
+  }
+
+  /** Returns whether the open window is delivered, and one up to {@code timeMs} lacks routes. */
+  private boolean lacksRoutes(long openWindowMs, long timeMs) {
     return services.membership().isReady()
         && openWindowMs != ClusterState.NO_WINDOW
         && senders.findHighestLiveWatermarkMs() >= openWindowMs + Windows.LENGTH_MS
-        && !state.isWindowRouted(findLastWindowMs(senders.findHighestInputMs()));
+        && !state.isWindowRouted(Windows.getStartMs(timeMs) - Windows.LENGTH_MS);
   }
 
   private boolean hasExpiredEveryFeed() {
@@ -151,6 +181,6 @@ public final class RouteFeedTimer {
   }
 
   private long getClusterTimeMs() {
-    return services.stateLog().getClocks().estimateConfirmedTimeMs();
+    return Math.max(minTimeMs, services.stateLog().getClocks().estimateConfirmedTimeMs());
   }
 }
