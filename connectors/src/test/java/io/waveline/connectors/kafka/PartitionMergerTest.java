@@ -2,6 +2,7 @@ package io.waveline.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.LeaseToken;
 import io.waveline.flow.admission.AdmissionSettings;
@@ -200,6 +201,53 @@ class PartitionMergerTest {
       }
       checkRelease(topic, expected, isContinued, 40_000, random, seed);
     }
+  }
+
+  /** The inlet and its switches are 30 s ahead, and have 30% of the records. */
+  @Test
+  @ExpectedFailure(bug = "inlets-1", message = "to be less than or equal to:\n  3000000L")
+  void inletWithTheFastClockOfItsSwitchesMakesNoOtherDatagramOfABacklogLate() {
+    SplittableRandom random = new SplittableRandom(0);
+    List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+    Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (int index = 0; index < 12_000; index++) {
+      boolean isFast = random.nextDouble() < 0.3;
+      int timeS = 1_000 + index / 100 + (isFast ? 30 : 0);
+      Datagram datagram = createDatagram(timeS, timeS);
+      topic.get(random.nextInt(2)).add(datagram);
+      if (!isFast) {
+        expected.add(datagram);
+      }
+    }
+    checkRelease(topic, expected, /* isContinued= */ true, 40_000, random, 0);
+  }
+
+  /**
+   * The sFlow inlet is 30 s ahead, and has 30% of the records. Both inlets queue the seconds 10 to
+   * 39, and the other one writes its queue first.
+   */
+  @Test
+  @ExpectedFailure(bug = "inlets-2", message = "to be less than or equal to:\n  3000000L")
+  void fastSflowInletMakesNoOtherDatagramOfABacklogLateAfterAWriteStall() {
+    SplittableRandom random = new SplittableRandom(0);
+    List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+    Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<Datagram> fastQueue = new ArrayList<>();
+    for (int index = 0; index < 12_000; index++) {
+      int timeS = 1_000 + index / 100;
+      if (random.nextDouble() < 0.3) {
+        fastQueue.add(createDatagram(timeS + 30, 0));
+      } else {
+        Datagram datagram = createDatagram(timeS, timeS);
+        topic.get(random.nextInt(2)).add(datagram);
+        expected.add(datagram);
+      }
+      if (timeS < 1_010 || timeS >= 1_040) {
+        fastQueue.forEach(datagram -> topic.get(random.nextInt(2)).add(datagram));
+        fastQueue.clear();
+      }
+    }
+    checkRelease(topic, expected, /* isContinued= */ true, 40_000, random, 0);
   }
 
   /** {@code exportTimeS} is 0 for a format without an export time. */

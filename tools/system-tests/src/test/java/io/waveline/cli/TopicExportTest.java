@@ -4,6 +4,7 @@ import static io.waveline.cli.Commands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.CodedOutputStream;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.MessageFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -129,8 +131,28 @@ class TopicExportTest {
     assertThat(exportSeconds()).isEqualTo(PERIOD_SECONDS);
   }
 
-  /** Returns the export time of each message in the file. */
-  private List<Long> exportSeconds() throws IOException {
+  /** The agent sends 40 datagrams a second, and reboots at second 700. */
+  @Test
+  @ExpectedFailure(bug = "inlets-3", message = "summary of analyze")
+  void analyzesBothRunsOfARebootedSflowAgent() throws Exception {
+    for (int index = 0; index < 40 * 720; index++) {
+      int sequence = index % (40 * 700) + 1;
+      produceDatagram(
+          index / 40, SWITCH_ADDRESS, encodeSflowSample(sequence, 25 * sequence, index), 0);
+    }
+    Path dataset = Files.createDirectories(directory.resolve("dataset/flows")).getParent();
+    for (String name : List.of("devices.csv", "links.csv")) {
+      Files.copy(directory.resolve("inventory").resolve(name), dataset.resolve(name));
+    }
+    Files.createFile(dataset.resolve("routes.jsonl"));
+    exportPeriod(dataset.resolve("flows/topic" + MessageFile.SUFFIX), 0, 720);
+
+    assertThat(runCommand(0, "analyze", dataset, "--output", directory.resolve("results")))
+        .as("summary of analyze")
+        .contains("28,800 records");
+  }
+
+  private void exportPeriod(Path file, int startSecond, int endSecond) throws IOException {
     producer.flush();
     Files.writeString(directory.resolve("client.properties"), "max.poll.records=50");
     Path config =
@@ -138,7 +160,6 @@ class TopicExportTest {
             directory.resolve(topic + ".yaml"),
             "{cluster: '%s', bootstrap_servers: '%s', topic: %s, properties_file: client.properties}"
                 .formatted(clusterDirectory, broker.getAddress(), topic));
-    Path file = directory.resolve(topic + MessageFile.SUFFIX);
     runCommand(
         0,
         "export-skipped",
@@ -146,9 +167,15 @@ class TopicExportTest {
         "--output",
         file,
         "--from",
-        1000 * (START_S + 30),
+        1000 * (START_S + startSecond),
         "--to",
-        1000 * (START_S + 90));
+        1000 * (START_S + endSecond));
+  }
+
+  /** Returns the export time of each message in the file. */
+  private List<Long> exportSeconds() throws IOException {
+    Path file = directory.resolve(topic + MessageFile.SUFFIX);
+    exportPeriod(file, 30, 90);
     List<Long> seconds = new ArrayList<>();
     try (MessageFile.Reader reader = new MessageFile.Reader(file)) {
       while (reader.getWatermarkMs() != Long.MAX_VALUE) {
@@ -169,6 +196,16 @@ class TopicExportTest {
   private static byte[] encodeSflow(int second) {
     ByteBuffer payload = ByteBuffer.allocate(28).putInt(5).putInt(1).put(SWITCH_ADDRESS);
     return payload.putInt(0).putInt(second + 1).putInt(1000 * second).array();
+  }
+
+  /** Returns sFlow with one flow sample of a TCP packet. */
+  private static byte[] encodeSflowSample(int sequence, int uptimeMs, int sourcePort) {
+    ByteBuffer payload = ByteBuffer.allocate(108).putInt(5).putInt(1).put(SWITCH_ADDRESS);
+    IntStream.of(0, sequence, uptimeMs, 1).forEach(payload::putInt);
+    IntStream.of(1, 72, sequence, 1, 1, sequence, 0, 1, 0, 1).forEach(payload::putInt);
+    IntStream.of(3, 32, 1500, 6, 0x0a000001, 0x0a000002, sourcePort, 443, 16, 0)
+        .forEach(payload::putInt);
+    return payload.array();
   }
 
   private void produceDatagram(int second, byte[] source, byte[] payload, int paddingBytes)
