@@ -152,6 +152,7 @@ final class StreamModel {
     }
     int previousSecond = unitsPerSecond > 0 ? lastSecond : 0;
     double earlierOutageRecords = observation.outageRecords;
+    double earlierGapRecords = observation.gapRecords[WINDOW_SECONDS - 1];
     MissingUnits missing =
         hasSeparateCounters
             ? observeCounters(tally, gaps, recordsPerUnit, representsSource, observation)
@@ -169,7 +170,9 @@ final class StreamModel {
     if (tally.activeMessageCount > 0) {
       lastRecordSecond = tally.getLastActiveSecond();
       observation.mayBeTruncated |= !tally.hasWholeLastSecond;
-      observation.absentMessageRecords += tally.estimateAbsentRecords();
+      double gapRecords = observation.gapRecords[WINDOW_SECONDS - 1] - earlierGapRecords;
+      observation.absentMessageRecords += tally.estimateAbsentRecords(
+          rule == SequenceRule.MESSAGES ? gapRecords / Math.max(1, recordsPerUnit) : 0, recordsPerUnit);
       observation.endsWithFullMessage |=
           lastSize >= Math.max(2, tally.recordCount / tally.activeMessageCount);
       recordWindowCount = Math.min(ESTABLISHED_WINDOW_COUNT, recordWindowCount + 1);

@@ -84,7 +84,7 @@ public final class StreamTally {
 
   /**
    * Whether the last message is smaller than all that another one followed within a second, so that
-   * the exporter had no further records, or the last second has all ticks of its timer.
+   * the exporter had no further records, or the last second has all ticks of its timer, or the {@link TrailingSilence} is negligible.
    */
   boolean hasWholeLastSecond;
 
@@ -158,14 +158,21 @@ public final class StreamTally {
 
   public void setTrailingSilence(TrailingSilence silence) {
     trailingSilenceMs = silence.measureUnusualMs();
+    hasWholeLastSecond = silence.isNegligible();
   }
 
-  /** Returns the records of the messages that are absent from the end of the window. */
-  double estimateAbsentRecords() {
-    return (double) recordCount
-        * Math.max(
-            (double) sizes.countMissedTicks() / activeMessageCount,
-            trailingSilenceMs / (1.0 + Windows.LENGTH_MS - trailingSilenceMs));
+  /**
+   * Returns the records of the messages that are absent from the end of the window.
+   *
+   * @param gapMessageCount the messages that gaps locate in the last second
+   * @param gapMessageSize the records in each of them. A missed tick among them has no more.
+   */
+  double estimateAbsentRecords(double gapMessageCount, double gapMessageSize) {
+    double meanSize = (double) recordCount / activeMessageCount;
+    int missedCount = sizes.countMissedTicks();
+    return Math.max(
+        missedCount * meanSize - Math.min(missedCount, gapMessageCount) * Math.max(0, meanSize - gapMessageSize),
+        (double) recordCount * trailingSilenceMs / (1.0 + Windows.LENGTH_MS - trailingSilenceMs));
   }
 
   double getGapDatagrams() {
@@ -233,7 +240,7 @@ public final class StreamTally {
    */
   private void finish(int[] sequences, int[] recordlessSequences) {
     sizes.summarizeMessages(messages.size(), this::getSize, this::getSecond);
-    hasWholeLastSecond = sizes.hasAllLastTicks() || isLastMessageSmallest();
+    hasWholeLastSecond |= sizes.hasAllLastTicks() || isLastMessageSmallest();
     for (int index = 1; index < messages.size(); index++) {
       SequenceRule.countMatches(
           getSequence(index - 1),

@@ -26,6 +26,12 @@ public final class TrailingSilence {
     latestOffsetMs = Math.max(latestOffsetMs, offsetMs);
   }
 
+  /** Returns whether datagrams arrived up to the window's end, so that no cut precedes it. */
+  boolean isNegligible() {
+    return datagramCount >= MIN_DATAGRAM_COUNT
+        && Windows.LENGTH_MS - latestOffsetMs <= Math.min(MIN_SILENCE_MS / 2, (double) maxIntervalMs);
+  }
+
   /** Returns the silence if it is clearly longer than every other one of the window, or 0. */
   int measureUnusualMs() {
     long silenceMs = Windows.LENGTH_MS - latestOffsetMs;
