@@ -14,3 +14,5 @@
 **Undecidable.** A reboot within one message of a power of two has the numbers of a wrap. If its changed template is lost too, that is [known-11](known-11-missed-template.md).
 
 **Cost.** If datagrams are lost at a wrap and a template's data pauses there, it decodes nothing until its next refresh.
+
+That cost no longer applies to the wrap at 2^32; see [windows-6](windows-6-loss-at-the-wrap.md).

@@ -15,3 +15,9 @@ timer of 1 s, the same holds for a cut after its tick. Waveline takes both for a
 **Test.** `BurstCoverageTest.statusIsRightWhenTheTrafficOfAllSwitchesVaries`. `windowsAreCompleteIfTheTrafficOfSlowTimersVaries` is an expected failure.
 
 **Cost.** About 12 bytes for each stream in the summaries that analyzers exchange.
+
+## sFlow's capture times
+
+Seed 104 of sFlow timers of 0.1 s still had a window of 0.945 without loss, as 1 of 40 seeds had. That seed was replaced by a passing one when the test was written, and is back in it.
+An agent whose datagrams arrive up to the window's end has not been cut off, so `TrailingSilence.isNegligible` now makes its last second whole. With timers of 1 s and 120 samples a second, none of 30 fresh
+seeds has an incomplete window without loss, instead of 4. Of 60 with a real cut, 1 has a wrongly complete window, as before.

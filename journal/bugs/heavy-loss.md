@@ -26,3 +26,5 @@ Its gaps do not count, and `doctor` names it.
 **Test.** `TrueCoverageTest.statusIsRightWithHeavyLossFromTheStart`, `statusIsRightIfNoTwoDatagramsHaveEverBeenConsecutive`, and seed 30,837 of the scenarios that once failed.
 
 **Cost.** An exporter whose numbers follow no rule has its gaps counted as loss in more windows, above all if it is quiet. A NetFlow v9 switch that numbers records and loses over 80% has its loss overstated.
+
+Drawing the size toward the fabric's mean caused [windows-1](windows-1-heavy-loss-of-quiet-switches.md). The stream's own recent mean has replaced it.

@@ -32,3 +32,10 @@ The probable cause is that the model has one volume for all seconds of a flush, 
 **Test.** `BurstCoverageTest.statusIsRightWhenRacksMissFlushesOfAnyTimer`. `statusIsRightWhenRacksMissPacedFlushes` is an expected failure.
 
 **Cost.** In a small fabric, a rack's first slip into the next window makes one window incomplete. With a 10 s timer and 300 ms of jitter, that is 10 instead of 5 of 168 windows without loss. The section `exporter_activity` has version 4, with 1 more byte for a source that never pauses and 17 for one with a timer.
+
+## Paced flushes on fresh seeds
+
+Of 240 fresh scenarios with an outage and flushes of 0.8 to 3 s, none had a wrongly complete window, against 41 such windows before `FlushTimer`. The rise from 1 to 4 windows is confined to three of the first 12 seeds, which still fail.
+Learning a volume for each second of a flush was tried and not kept: those 24 scenarios still had 5 such windows. In the worst seed, the start of a flush also varies by a second.
+
+The cost of a first late flush is now lower; see [windows-5](windows-5-drifting-timers.md).

@@ -192,6 +192,18 @@ final class ActivityModel {
     return hasPaused && recordsPerActiveSecond >= MIN_TIMED_RECORDS_PER_SECOND;
   }
 
+  /** Returns the most seconds between two consecutive flushes, or 0 if it has no timer. */
+  int getMaxFlushIntervalSeconds() {
+    if (isIdle() || recordsPerActiveSecond < MIN_TIMED_RECORDS_PER_SECOND) {
+      return 0;
+    }
+    if (hasPaused) {
+      return getIntervalSeconds() + 1;
+    }
+    // No pause is learned while each one has a gap.
+    return sampledPhaseCount <= MAX_FLUSH_SECONDS ? CYCLE_SECONDS + 1 : 0;
+  }
+
   boolean hasMissedFlush() {
     return isSilent() && hasLargeFlushes() && timer.hasInterval();
   }
@@ -245,7 +257,7 @@ final class ActivityModel {
   /** Returns the probability that the working exporter sends nothing in {@code epochSecond}. */
   double getIdleProbability(long epochSecond, FabricTrend trend) {
     if (timer.isDeadline(epochSecond) && !isIdle()) {
-      return 0;
+      return timer.estimateLateProbability(epochSecond);
     }
     if (timer.replacesPhases() || getActivity(epochSecond) == 0) {
       return 1;

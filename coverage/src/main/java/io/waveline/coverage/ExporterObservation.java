@@ -85,6 +85,9 @@ final class ExporterObservation {
   /** Whether the source has missed a flush, so that even a short leading gap is an outage. */
   boolean hasMissedFlush;
 
+  /** See {@link ActivityModel#getMaxFlushIntervalSeconds}. */
+  int maxFlushIntervalSeconds;
+
   /** Whether a gap is too long for random loss, so that the deliveries understate the volume. */
   boolean hasLongGap;
 

@@ -147,6 +147,8 @@ final class ExporterState {
       observation = new ExporterObservation();
       observations.put(stream.sourceIndex, observation);
       observation.hasMissedFlush = getOrAddModel(stream.sourceIndex).hasMissedFlush();
+      observation.maxFlushIntervalSeconds =
+          getOrAddModel(stream.sourceIndex).getMaxFlushIntervalSeconds();
     }
     stream.observe(tally, lostSize, representsSource, observation);
   }

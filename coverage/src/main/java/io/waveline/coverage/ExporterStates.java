@@ -23,7 +23,7 @@ final class ExporterStates {
   /**
    * It has the sequence numbers that must not be counted again, so a new version must migrate it.
    */
-  private static final Section STREAMS = new Section("streams", 7);
+  private static final Section STREAMS = new Section("streams", 8);
 
   private static final Section ACTIVITY = new Section("exporter_activity", 4);
   private static final Section RACKS = new Section("rack_traffic", 3);

@@ -45,6 +45,9 @@ final class FlushTimer {
   private boolean isConfirmed;
   private boolean hasContinued;
 
+  /** The share of all timers whose intervals have differed. */
+  private double jitterShare;
+
   /**
    * Learns the flushes of the window at {@code windowSecond}.
    *
@@ -99,11 +102,17 @@ final class FlushTimer {
     boolean isCommon =
         agreeingCount >= Math.max(MIN_AGREEING_COUNT, MIN_AGREEING_SHARE * measured.size())
             && 2 * agreeingCount > timers.size();
+    long jitterCount = measured.stream().filter(FlushTimer::hasJitter).count();
     for (FlushTimer timer : measured) {
+      timer.jitterShare = (double) jitterCount / measured.size();
       timer.isConfirmed =
           timer.intervalCount >= MIN_INTERVAL_COUNT
               || (isCommon && timer.fitsPeriod(medianSeconds));
     }
+  }
+
+  private boolean hasJitter() {
+    return minIntervalSeconds < maxIntervalSeconds;
   }
 
   private boolean fitsPeriod(double seconds) {
@@ -151,7 +160,20 @@ final class FlushTimer {
             ? maxIntervalSeconds
             : Math.max(maxIntervalSeconds, Math.round(meanIntervalSeconds) + 1);
     long elapsedSeconds = epochSecond - startSecond;
-    return isConfirmed && elapsedSeconds > 0 && elapsedSeconds % deadlineSeconds == 0;
+    return isConfirmed
+        && elapsedSeconds > 0
+        && (elapsedSeconds % deadlineSeconds == 0
+            || (!hasJitter() && elapsedSeconds == deadlineSeconds + 1));
+  }
+
+  /**
+   * Returns the probability that a flush begins after the {@link #isDeadline deadline} {@code
+   * epochSecond}. A timer whose peers have jitter or drift can be 1 s late for the first time.
+   */
+  double estimateLateProbability(long epochSecond) {
+    return !hasJitter() && epochSecond - startSecond == maxIntervalSeconds
+        ? jitterShare / (1 + Math.min(intervalCount, MIN_INTERVAL_COUNT))
+        : 0;
   }
 
   void writeTo(BinaryWriter writer) {

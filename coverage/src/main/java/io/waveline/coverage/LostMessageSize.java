@@ -25,9 +25,6 @@ record LostMessageSize(
   /** The lost messages that are taken to resemble the delivered one before them. */
   private static final int SIMILAR_MESSAGE_COUNT = 2;
 
-  /** The weight of {@link #meanSize} in the size of a stream that loses most messages. */
-  private static final int PRIOR_MESSAGE_COUNT = 8;
-
   /** The weight of a {@link #sizeFactor} of 1. */
   private static final int PRIOR_SAMPLE_COUNT = 20;
 
@@ -69,8 +66,12 @@ record LostMessageSize(
     return MAX_VOLUME_FACTOR * meanStreamRecords;
   }
 
-  /** Returns the records in each of the {@code lostCount} messages that {@code tally} lacks. */
-  double estimateRecords(StreamTally tally, double lostCount) {
+  /**
+   * Returns the records in each of the {@code lostCount} messages that {@code tally} lacks.
+   *
+   * @param recentSize the mean size of the stream's recent messages, including this window's
+   */
+  double estimateRecords(StreamTally tally, double lostCount, double recentSize) {
     if (tally.activeMessageCount == 0) {
       return lostCount > MAX_LOST_PER_EMPTY_MESSAGE * (double) tally.messageCount ? meanSize : 0;
     }
@@ -80,11 +81,7 @@ record LostMessageSize(
     }
     if (lostCount > MAX_LOST_PER_EMPTY_MESSAGE * (double) tally.messageCount) {
       // The few messages that heavy loss leaves can be small by chance.
-      size =
-          Math.max(
-              size,
-              ((double) tally.recordCount + PRIOR_MESSAGE_COUNT * meanSize)
-                  / (tally.messageCount + PRIOR_MESSAGE_COUNT));
+      size = Math.max(size, recentSize);
     }
     if (tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS) {
       return followsLargeMessages

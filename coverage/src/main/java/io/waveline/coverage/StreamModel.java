@@ -19,6 +19,9 @@ final class StreamModel {
 
   private static final int MAX_PAIR_COUNT = 255;
 
+  /** Bounds the weight of earlier windows in {@link #meanMessageSize}. */
+  private static final int MAX_SIZED_MESSAGE_COUNT = 32;
+
   /** A gap above this multiple of the stream's rate is a sequence reset, not loss. */
   private static final double MAX_RATE_FACTOR = 50;
 
@@ -75,6 +78,11 @@ final class StreamModel {
   private final StepModel steps = new StepModel();
   private final BiflowSteps biflowSteps = new BiflowSteps();
   private final LargeMessageLoss largeMessages = new LargeMessageLoss();
+
+  // The mean records of its recent messages, and the number of those.
+  private float meanMessageSize;
+  private int sizedMessageCount;
+
   private int irregularity;
   private int lastSequence;
   private int lastSize;
@@ -129,6 +137,7 @@ final class StreamModel {
       boolean representsSource,
       ExporterObservation observation) {
     learnSteps(tally);
+    learnMessageSize(tally);
     SequenceRule rule = learnRule(tally);
     SequenceRule standardRule = tally.unit.standardRule;
     SeparateCounters.Gaps gaps =
@@ -171,8 +180,10 @@ final class StreamModel {
       lastRecordSecond = tally.getLastActiveSecond();
       observation.mayBeTruncated |= !tally.hasWholeLastSecond;
       double gapRecords = observation.gapRecords[WINDOW_SECONDS - 1] - earlierGapRecords;
-      observation.absentMessageRecords += tally.estimateAbsentRecords(
-          rule == SequenceRule.MESSAGES ? gapRecords / Math.max(1, recordsPerUnit) : 0, recordsPerUnit);
+      observation.absentMessageRecords +=
+          tally.estimateAbsentRecords(
+              rule == SequenceRule.MESSAGES ? gapRecords / Math.max(1, recordsPerUnit) : 0,
+              recordsPerUnit);
       observation.endsWithFullMessage |=
           lastSize >= Math.max(2, tally.recordCount / tally.activeMessageCount);
       recordWindowCount = Math.min(ESTABLISHED_WINDOW_COUNT, recordWindowCount + 1);
@@ -203,8 +214,18 @@ final class StreamModel {
     }
   }
 
+  private void learnMessageSize(StreamTally tally) {
+    if (tally.activeMessageCount > 0) {
+      int count = sizedMessageCount + tally.messageCount;
+      meanMessageSize +=
+          (float)
+              ((tally.estimateRecordsPerMessage() - meanMessageSize) * tally.messageCount / count);
+      sizedMessageCount = Math.min(MAX_SIZED_MESSAGE_COUNT, count);
+    }
+  }
+
   private double estimateLostSize(StreamTally tally, LostMessageSize lostSize, double lostCount) {
-    double size = lostSize.estimateRecords(tally, lostCount);
+    double size = lostSize.estimateRecords(tally, lostCount, meanMessageSize);
     double largeSize = largeMessages.estimateRecords(tally, lostCount);
     // The numbers of sFlow's samples can show that the lost messages are small.
     return tally.unit == SequenceUnit.UNTIMED_DATAGRAMS && size < tally.estimateRecordsPerMessage()
@@ -215,7 +236,8 @@ final class StreamModel {
   /** Returns whether {@code tally} has records, or gaps that had some. */
   boolean showsRecords(StreamTally tally, LostMessageSize lostSize) {
     return tally.activeMessageCount > 0
-        || lostSize.estimateRecords(tally, sumGaps(tally, tally.unit.standardRule)) > 0;
+        || lostSize.estimateRecords(tally, sumGaps(tally, tally.unit.standardRule), meanMessageSize)
+            > 0;
   }
 
   /** Returns the records that this window lacks if the loss of the latest gaps goes on. */
@@ -366,8 +388,12 @@ final class StreamModel {
         observation.leadingGapRecords += lastSecond < 0 ? gap * recordsPerUnit : 0;
         observation.hasLongGap |= gap > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage;
         double earlierMissingUnits = missingUnits;
+        // A gap between consecutive flushes is the start of this one or the end of the last one.
+        // That end stands for this flush's own, which no number shows yet.
+        boolean separatesFlushes =
+            elapsedSeconds > 1 && elapsedSeconds <= observation.maxFlushIntervalSeconds;
         double shareInWindow =
-            lastSecond >= 0
+            lastSecond >= 0 || separatesFlushes
                 ? 1
                 : (run.firstSecond() + partialSecond) / (elapsedSeconds - 1 + 2 * partialSecond);
         boolean endsMissedFlush = observation.hasMissedFlush && lastSecond < 0 && gap > 0;
@@ -574,13 +600,14 @@ final class StreamModel {
     steps.writeTo(writer);
     largeMessages.writeTo(writer);
     biflowSteps.writeTo(writer);
-    writer.writeByte(recentPairCount);
+    writer.writeByte(recentPairCount).writeFloat(meanMessageSize).writeByte(sizedMessageCount);
   }
 
   /**
    * Version 1 has the next sequence number and no rule, version 2 has no source, version 3 has one
    * counter, and version 4 has counters without ids, which are learned again. Version 5 has no rate
-   * of loss and no steps, and version 6 no sizes, biflow steps and pair count.
+   * of loss and no steps, and version 6 no sizes, biflow steps and pair count. Version 7 has no
+   * mean size.
    */
   static StreamModel readFrom(BinaryReader reader, int version) {
     StreamModel model = new StreamModel(StreamKey.readFrom(reader));
@@ -620,6 +647,10 @@ final class StreamModel {
       model.largeMessages.readState(reader);
       model.biflowSteps.readState(reader);
       model.recentPairCount = reader.readByte();
+    }
+    if (version > 7) {
+      model.meanMessageSize = reader.readFloat();
+      model.sizedMessageCount = reader.readByte();
     }
     return model;
   }

@@ -84,7 +84,8 @@ public final class StreamTally {
 
   /**
    * Whether the last message is smaller than all that another one followed within a second, so that
-   * the exporter had no further records, or the last second has all ticks of its timer, or the {@link TrailingSilence} is negligible.
+   * the exporter had no further records, or the last second has all ticks of its timer, or the
+   * {@link TrailingSilence} is negligible.
    */
   boolean hasWholeLastSecond;
 
@@ -171,7 +172,8 @@ public final class StreamTally {
     double meanSize = (double) recordCount / activeMessageCount;
     int missedCount = sizes.countMissedTicks();
     return Math.max(
-        missedCount * meanSize - Math.min(missedCount, gapMessageCount) * Math.max(0, meanSize - gapMessageSize),
+        missedCount * meanSize
+            - Math.min(missedCount, gapMessageCount) * Math.max(0, meanSize - gapMessageSize),
         (double) recordCount * trailingSilenceMs / (1.0 + Windows.LENGTH_MS - trailingSilenceMs));
   }
 

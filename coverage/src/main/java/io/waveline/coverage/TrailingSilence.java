@@ -29,7 +29,8 @@ public final class TrailingSilence {
   /** Returns whether datagrams arrived up to the window's end, so that no cut precedes it. */
   boolean isNegligible() {
     return datagramCount >= MIN_DATAGRAM_COUNT
-        && Windows.LENGTH_MS - latestOffsetMs <= Math.min(MIN_SILENCE_MS / 2, (double) maxIntervalMs);
+        && Windows.LENGTH_MS - latestOffsetMs
+            <= Math.min(MIN_SILENCE_MS / 2, (double) maxIntervalMs);
   }
 
   /** Returns the silence if it is clearly longer than every other one of the window, or 0. */

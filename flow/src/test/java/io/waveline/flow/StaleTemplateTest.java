@@ -276,6 +276,16 @@ class StaleTemplateTest {
   }
 
   @Test
+  void lossAtTheWrapOf32BitsIsNoRestart() {
+    sendIpfix(0, (1L << 32) - 600, TEMPLATE, DATA);
+    for (int step = -599; step < -100; step++) {
+      sendIpfix(5, (1L << 32) + step, DATA);
+    }
+    sendIpfix(15, 100, DATA);
+    assertThat(sink.records).hasSize(501);
+  }
+
+  @Test
   void wrapInThePauseOfOneTemplateIsNoRestart() {
     byte[] otherData = buildSet(257, RECORD);
     sendIpfix(0, (1 << 20) - 100, TEMPLATE, buildIpfixTemplate(257, FIELDS), DATA);

@@ -127,6 +127,80 @@ class BurstCoverageTest {
     statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 0, 1_500, 200, 50_000, 100);
   }
 
+  /** The first cycle of a new cluster has not shown the pause between these flushes. */
+  @Test
+  @ExpectedFailure(bug = "first-paced-flushes", message = "[\"2: 0.")
+  void windowsOfANewClusterAreCompleteWithPacedFlushes() throws MalformedDatagramException {
+    statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 0, 1_500, 200, DURATION_MS, 100);
+  }
+
+  /** In window 6 and in window 13, a rack's flush is late for the first time. */
+  @Test
+  void firstLateFlushIsNoLossIfOtherTimersHaveJitter() throws MalformedDatagramException {
+    statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 300, 0, 200, DURATION_MS, 104);
+  }
+
+  /** In window 3, a rack's second flush is late. */
+  @Test
+  @ExpectedFailure(bug = "windows-5", message = "[\"3: 0.8")
+  void windowsOfANewClusterAreCompleteIfAFlushIsLate() throws MalformedDatagramException {
+    statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 300, 0, 200, DURATION_MS, 101);
+  }
+
+  /** A rack's first missed flush passes for a late one. */
+  @Test
+  @ExpectedFailure(bug = "windows-5", message = "11: 0.95")
+  void countsAMissedFlushThatCouldBeLate() throws MalformedDatagramException {
+    statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 300, 0, 200, 50_000, 916);
+  }
+
+  /** Three racks lose one half of every flush from {@code onsetMs} on. */
+  @ParameterizedTest
+  @CsvSource({
+    "IPFIX, 5000, false, 0, 1",
+    "IPFIX, 5000, false, 0, 4",
+    "IPFIX, 5000, true, 0, 1",
+    "NETFLOW9, 5000, false, 0, 1",
+    "IPFIX, 10000, true, 20000, 1"
+  })
+  void countsTheHalfThatEachFlushLoses(
+      Format format, int intervalMs, boolean losesStart, int onsetMs, long seed)
+      throws MalformedDatagramException {
+    Random random = new Random(new Random(seed).nextLong());
+    for (int index = 0; index < EXPORTER_COUNT; index++) {
+      WireExporter exporter = new WireExporter(format, index, 1, BOOT_MS, random);
+      int phaseMs = random.nextInt(intervalMs);
+      exportDatagram(exporter, index, phaseMs, 0, false);
+      for (int offsetMs = phaseMs; offsetMs < DURATION_MS; offsetMs += intervalMs) {
+        for (int position = 0; position < 10; position++) {
+          boolean isLost = index < 3 && offsetMs >= onsetMs && (position < 5) == losesStart;
+          exportDatagram(
+              exporter,
+              index,
+              offsetMs,
+              position < 9 ? RECORDS_PER_DATAGRAM : random.nextInt(1, 28),
+              isLost);
+        }
+      }
+    }
+
+    assertStatusIsRight();
+  }
+
+  /** A rack's pause is never learned, because each one has a gap. */
+  @Test
+  @ExpectedFailure(bug = "windows-4", message = "[\"3: 0.7")
+  void windowsBetweenFlushesThatHaveAlwaysLostAHalfAreComplete() throws MalformedDatagramException {
+    countsTheHalfThatEachFlushLoses(Format.IPFIX, 10_000, true, 0, 3);
+  }
+
+  /** No number shows the lost end of a flush before the next flush. */
+  @Test
+  @ExpectedFailure(bug = "windows-4", message = "[\"4: ")
+  void countsTheFirstFlushesThatLoseTheirEnd() throws MalformedDatagramException {
+    countsTheHalfThatEachFlushLoses(Format.NETFLOW9, 5_000, false, 20_000, 2);
+  }
+
   /** The first cycle of these timers does not predict the second. */
   @ParameterizedTest
   @CsvSource({"3000, 0", "4000, 0", "5000, 0", "5000, 300", "2000, 300"})
@@ -170,6 +244,31 @@ class BurstCoverageTest {
     assertStatusIsRight();
   }
 
+  /** All paths drop 30% of the full datagrams, and the gaps understate their size by chance. */
+  @Test
+  @ExpectedFailure(bug = "netflow9-lost-size", message = ", true 0.92")
+  void statusIsRightIfSomeFullNetflow9DatagramsAreLost() throws MalformedDatagramException {
+    statusIsRightWhenPathsDropFullDatagrams(Format.NETFLOW9, 16, 20_000, 0.3, 0, 100);
+  }
+
+  /** Three switches send one record in a datagram and lose 90%. The others send about 20. */
+  @ParameterizedTest
+  @CsvSource({"NETFLOW9, 20000, 1", "NETFLOW9, 0, 1", "SFLOW, 20000, 1"})
+  void heavyLossOfQuietSwitchesLeavesWindowsComplete(Format format, int onsetMs, long seed)
+      throws MalformedDatagramException {
+    Random random = new Random(new Random(seed).nextLong());
+    for (int index = 0; index < EXPORTER_COUNT; index++) {
+      WireExporter exporter = new WireExporter(format, index, 48, BOOT_MS, random);
+      exportDatagram(exporter, index, 0, 0, false);
+      for (int offsetMs = 0; offsetMs < DURATION_MS; offsetMs += 200) {
+        boolean isLost = index < 3 && offsetMs >= onsetMs && random.nextDouble() < 0.9;
+        exportDatagram(exporter, index, offsetMs, index < 3 ? 1 : random.nextInt(15, 26), isLost);
+      }
+    }
+
+    assertStatusIsRight();
+  }
+
   /** In the first window with loss, the ports of most lost bursts have not recurred. */
   @Test
   @ExpectedFailure(bug = "recount-6", message = "[\"2: 0.96")
@@ -193,6 +292,7 @@ class BurstCoverageTest {
     "IPFIX, 50, 200, 0.3, 0, 0, 100",
     "IPFIX, 200, 200, 0.3, 0, 0, 104",
     "SFLOW, 50, 100, 0.3, 0, 0, 100",
+    "SFLOW, 50, 100, 0.3, 0, 0, 104",
     "SFLOW, 120, 1000, 0.3, 0, 16, 103",
     "SFLOW, 50, 250, 0.3, 0.01, 12, 102",
     "IPFIX, 50, 1000, 0, 0, 8, 108"
@@ -233,6 +333,13 @@ class BurstCoverageTest {
   @ExpectedFailure(bug = "final-4", message = "[\"13: 0.93")
   void windowsAreCompleteIfTheTrafficOfSlowTimersVaries() throws MalformedDatagramException {
     statusIsRightWhenTheTrafficOfAllSwitchesVaries(Format.IPFIX, 50, 1_000, 0.3, 0, 0, 100);
+  }
+
+  /** The cut ends with window 9, and window 10 lacks nothing. */
+  @Test
+  @ExpectedFailure(bug = "overstated-loss", message = "[\"10: 0.9")
+  void windowAfterACutIsCompleteIfTheTrafficVaries() throws MalformedDatagramException {
+    statusIsRightWhenTheTrafficOfAllSwitchesVaries(Format.SFLOW, 120, 1_000, 0.3, 0, 16, 706);
   }
 
   /** The traffic rises by chance in the second in which the export is cut. */

@@ -238,7 +238,7 @@ class TrueCoverageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {10_230, 10_357, 10_529, 10_669})
+  @ValueSource(longs = {10_230, 10_357, 10_529, 10_669, 50_342})
   void statusIsRightInAScenarioWithBurstyPortsThatOnceFailed(long seed)
       throws MalformedDatagramException {
     statusIsRightInARandomScenarioWithBurstyPorts(seed);
@@ -350,6 +350,19 @@ class TrueCoverageTest {
   @ExpectedFailure(bug = "first-drops", message = "2: 0.96")
   void statusIsRightBeforeMostPortsHaveStatedTheirDropsTwice() throws MalformedDatagramException {
     statusIsRightInARandomScenario(50_179);
+  }
+
+  /** The estimate of a real loss of 2.9% exceeds 5%. */
+  @Test
+  @ExpectedFailure(bug = "overstated-loss", message = "true 0.971")
+  void statusIsRightWhenAnAgentIsCutOffForTheEndOfAWindow() throws MalformedDatagramException {
+    statusIsRightInARandomScenario(50_921);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "overstated-loss", message = "true 0.971")
+  void statusIsRightWhenFourAgentsLoseATenthOfTheirDatagrams() throws MalformedDatagramException {
+    statusIsRightInARandomScenario(60_242);
   }
 
   /** The ports that recur first after a gap have no larger share of it than the others. */

@@ -1,0 +1,19 @@
+# windows-4: flushes that lose their start or their end left windows complete
+
+**Found by** an independent model testing the latest coverage fixes.
+
+**Symptom.** Two or three of 16 racks lose half of every flush. Windows were complete at a true 0.87 to 0.92 for as long as that lasted.
+
+**Cause.** `StreamModel` divided the gap between two flushes among the silent seconds, and never counted the part before the window.
+
+**Fix.** A gap of up to 16 messages between consecutive flushes counts wholly in the later one's window. It is that flush's start, or the end of the one before, which stands for its own.
+In 6 seeds with a 10 s timer, lost starts leave no wrongly complete window instead of 48, and lost ends 7 instead of 40.
+
+**Open.** No number shows the lost end of a flush before the next one, so the window in which such a loss begins is complete, in 11 of 12 seeds and down to a true 0.89. A NetFlow v9 scenario with
+a policer, 0.989 at a true 0.916, is such a first window: the policer begins 0.5 s before its end. `TruncatedFlushes` compares only the flushes of a window's last second with earlier ones, and why it missed these was not traced. Extending it was not tried.
+
+If every flush of a 10 s timer has lost a half from the start, the rack's pause is never learned. In 1 of 6 seeds, the windows between its flushes are incomplete without loss, as before this fix.
+
+**Test.** `BurstCoverageTest.countsTheHalfThatEachFlushLoses`. `countsTheFirstFlushesThatLoseTheirEnd` and `windowsBetweenFlushesThatHaveAlwaysLostAHalfAreComplete` are expected failures.
+
+**Cost.** The last lost end counts in the window after it, which can be incomplete without loss. That was not measured.
