@@ -391,7 +391,9 @@ final class StreamModel {
         // A gap between consecutive flushes is the start of this one or the end of the last one.
         // That end stands for this flush's own, which no number shows yet.
         boolean separatesFlushes =
-            elapsedSeconds > 1 && elapsedSeconds <= observation.maxFlushIntervalSeconds;
+            elapsedSeconds > 1
+                && elapsedSeconds <= observation.maxFlushIntervalSeconds
+                && !hasStoppedLosingEnds(tally);
         double shareInWindow =
             lastSecond >= 0 || separatesFlushes
                 ? 1
@@ -421,6 +423,13 @@ final class StreamModel {
       lastSecond = latestRun.lastSecond();
     }
     return new MissingUnits(missingUnits, randomMissingUnits);
+  }
+
+  /**
+   * Returns whether the last flush ended with a full message, and that of {@code tally} does not.
+   */
+  private boolean hasStoppedLosingEnds(StreamTally tally) {
+    return lastSize >= tally.sizes.maxSize && tally.runs.getLast().lastSize() < tally.sizes.maxSize;
   }
 
   private boolean isIrregular() {
