@@ -98,6 +98,25 @@ class PlannedWorkTest {
         .isEmpty();
   }
 
+  /** L58 and L59 are the uplinks of one rack. Flows whose data takes L59 lose their ACKs on L58. */
+  @ParameterizedTest
+  @CsvSource({"L58,", "L59, alarm L59 raised"})
+  void uplinkInMaintenanceBehindOpaqueHashesExplainsOnlyItsOwnBlackhole(
+      String faultyLink, @Nullable String expectedAlarm) throws IOException {
+    SimulatedFabric fabric =
+        new SimulatedFabric(
+            directory,
+            "planes: 2, opaque_fraction: 1",
+            "every_hop: false, both_directions: true, interfaces: true, records_per_host_second: 20");
+    fabric.racksPerPod = 3;
+    fabric.hostsPerRack = 6;
+    fabric.addMaintenance("link", "L58", 40, 900);
+    fabric.addEvent(faultyLink, 50, 900, "blackhole, flow_fraction: 0.3, direction: down");
+
+    assertThat(fabric.analyzeRun(expectedAlarm == null ? 100 : 75, 1))
+        .isEqualTo(expectedAlarm == null ? List.of() : List.of(expectedAlarm));
+  }
+
   @Test
   void blackholeInMaintenanceHidesNoBlackholeOfTheOtherUplink() throws IOException {
     assertAlarmBesideImpairedUplink("blackhole, flow_fraction: 0.3, direction: up");

@@ -23,6 +23,8 @@ final class SimulatedFabric {
   private static final long START_MS = 1_799_000_000_000L;
 
   int podCount = 3;
+  int racksPerPod = 4;
+  int hostsPerRack = 8;
   double utilization = 0.05;
 
   private final Path directory;
@@ -63,13 +65,21 @@ final class SimulatedFabric {
             """
             version: 1
             duration_s: %d
-            fabric: {regions: 1, pods_per_region: %d, racks_per_pod: 4, hosts_per_rack: 8, host_gbps: 25, %s}
+            fabric: {regions: 1, pods_per_region: %d, racks_per_pod: %d, hosts_per_rack: %d, host_gbps: 25, %s}
             traffic: {min_rto_ms: 200, mss_bytes: 1448, utilization: %s}
             export: {%s}
             routing: {changes_per_minute: 0}
             events: %s
             """
-                .formatted(durationS, podCount, fabricKeys, utilization, exportKeys, events));
+                .formatted(
+                    durationS,
+                    podCount,
+                    racksPerPod,
+                    hostsPerRack,
+                    fabricKeys,
+                    utilization,
+                    exportKeys,
+                    events));
     Path dataset = directory.resolve("dataset");
     Path results = directory.resolve("results");
     runCommand(0, "simulate", scenario, "--seed", seed, "--output", dataset);
