@@ -14,4 +14,5 @@ The odds that an alarm needs are unchanged. Eight fresh runs with port counters 
 **Not decidable.** A load that fills a deep buffer in short bursts for a third of the time delays a third of the flows, drops nothing, and leaves the counters a mean of 34%. A fault that delays a hash of a third of the flows beside a steady load has the same records and counters, so it still counts as congestion.
 The former expected failure demanded a link fault for those inputs, and was replaced.
 
-**Tests.** `CoreLinkCausesTest.blamesNoLoadThatPortCountersRuleOut` and `reportsCongestionBesideSpareCapacityOnlyIfSomeFlowsAreSpared`.
+**Tests.** `PartlyLoadedLinksTest` simulates the reported scenario and seed, with its link at 34% load, and requires that exactly the six faulty links are named within 40 s. It fails without the second fix.
+The causes are tested in `CoreLinkCausesTest.blamesNoLoadThatPortCountersRuleOut` and `reportsCongestionBesideSpareCapacityOnlyIfSomeFlowsAreSpared`.
