@@ -6,6 +6,6 @@
 
 **Cause.** Renames reach the drains only from log version 14 on, because all members must keep the same state.
 
-**Fix.** The fix of grants-3 gives the grant its cable's present id in any case. The budget is still open: the log keeps no renames that it has applied, so nothing can catch up later. The changelog tells operators to rename regions before or after the upgrade.
+**Fix.** The fix of grants-3 gives the grant its cable's present id, except within a bundle (states-5). The budget is still open: the log keeps no renames that it has applied, so nothing can catch up later. The changelog tells operators to rename regions before or after the upgrade.
 
 **Tests.** `RenamesTest.budgetFollowsARenameDuringAnUpgrade` is expected to fail.

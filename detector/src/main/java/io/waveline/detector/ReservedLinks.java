@@ -198,6 +198,7 @@ final class ReservedLinks {
     int[] siblings =
         Arrays.stream(topology.listRedundantLinks(link))
             .filter(cable -> cable != link && !absentLinks.get(cable))
+            .filter(cable -> !links.get(cable) || states.isNamed.test(cable))
             .toArray();
     return siblings.length > 0
             && !states.isNamed.test(link)

@@ -2,6 +2,7 @@ package io.waveline.detector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.step.Localizer;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
@@ -331,6 +332,35 @@ final class DrainObserverTest {
       assertThat(drain.getState()).isEqualTo(State.GRANTED);
       fabric.runWindows(1, fault);
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "states-4", message = "state of a cable in service")
+  void takesNoBlackholeThatBeginsAfterTheGrantForADrain() {
+    RedundantFabric fabric = new RedundantFabric(1);
+    Consumer<RedundantFabric.Flow> fault = RedundantFabric.delayLink("h7-1");
+    DrainProgress drain = requestAfterAlarm(fabric, fault, "h7-1");
+    fabric.runWindows(4, fault);
+
+    fabric.runWindows(8, RedundantFabric.blockLink("h7-1 up"));
+
+    assertThat(drain.getState()).as("state of a cable in service").isEqualTo(State.GRANTED);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "states-7", message = "state of a standby")
+  void takesNoIdleStandbyForADrainedCable() {
+    RedundantFabric fabric = new RedundantFabric(2);
+    fabric.activeCable = 0;
+    fabric.workerCount = 2;
+    fabric.streamedWindows.stepListener = this::advanceDrains;
+    fabric.runWindows(HEALTHY_WINDOW_COUNT, RedundantFabric.HEALTHY);
+    DrainProgress drain = requestDrain(fabric.createTopology(), "h7-1");
+
+    fabric.runWindows(8, RedundantFabric.HEALTHY);
+
+    assertThat(drain.toDrain().grantedMs()).as(drain.toDrain().detail()).isNotNull();
+    assertThat(drain.getState()).as("state of a standby").isEqualTo(State.GRANTED);
   }
 
   @Test

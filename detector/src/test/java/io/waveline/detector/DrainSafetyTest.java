@@ -429,6 +429,37 @@ class DrainSafetyTest {
     return createReservedLinks(routing, isImpaired, loads).assessDrain(link);
   }
 
+  @Test
+  void refusesTheLastHealthyMemberBesideAGrantedAndAnImpairedOne() {
+    TopologyBuilder builder = buildLeafSpine(0);
+    for (int spine = 0; spine < 3; spine++) {
+      builder.addDevice(createSwitch("s" + spine));
+      for (int port = 0; port < 6; port++) {
+        int rack = port / 3;
+        builder.addLink(
+            new Link(
+                    "r%d-s%d-%d".formatted(rack, spine, port % 3),
+                    "r" + rack,
+                    3 * spine + port % 3,
+                    "s" + spine,
+                    port,
+                    100)
+                .withBundles(200 + spine, 200 + rack));
+      }
+    }
+    Topology topology = builder.build();
+    ReservedLinks reservedLinks =
+        createReservedLinks(
+            createRouting(topology),
+            link -> link == topology.findLink("r0-s0-0"),
+            createSteadyLoads(_ -> 0.05));
+
+    reservedLinks.reserveLink(topology.findLink("r0-s0-1"));
+
+    assertThat(reservedLinks.assessDrain(topology.findLink("r0-s0-2")).reason())
+        .contains("its impaired sibling r0-s0-0");
+  }
+
   private static ReservedLinks createReservedLinks(
       RoutingView routing, IntPredicate isImpaired, LinkLoads.Measurements loads) {
     return new ReservedLinks(

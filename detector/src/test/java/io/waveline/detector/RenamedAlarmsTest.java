@@ -3,6 +3,7 @@ package io.waveline.detector;
 import static io.waveline.detector.TestFabric.HEALTHY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.TestFabric.Flow;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +47,21 @@ class RenamedAlarmsTest {
     fabric.runWindows(1, HEALTHY);
 
     assertThat(fabric.listAlarmChanges()).endsWith(LINK + " DRAINED");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "states-6", message = "alarm of the healthy cable")
+  void healthyCableThatTakesTheIdOfAnAbsentCableInheritsNoAlarm() {
+    fabric.uplinkIdSuffix = "";
+    fabric.removedLink = LINK;
+    fabric.runWindows(2, HEALTHY);
+
+    fabric.idOverrides.put(TestFabric.getUplinkId(3, 0), LINK);
+    fabric.runWindows(1, HEALTHY);
+
+    assertThat(fabric.listAlarmChanges())
+        .as("alarm of the healthy cable")
+        .endsWith(LINK + " DRAINED");
   }
 
   @Test

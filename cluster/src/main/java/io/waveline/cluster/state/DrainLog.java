@@ -211,14 +211,12 @@ public final class DrainLog implements SnapshotPart {
     if (!hasLogVersion(MIN_VERSION_WITH_RENAMES)) {
       return;
     }
-    Set<String> reusedLinkIds = renames.findReusedLinkIds();
+    Map<String, String> newLinkIds = renames.mapDrainedLinkIds();
     for (DrainProgress drain : drainById.values()) {
       DrainTarget target = drain.getRequest().target();
       drain.applyRenames(
           new DrainTarget(
-              reusedLinkIds.contains(target.link())
-                  ? DrainTarget.markRemoved(target.link())
-                  : renames.mapLink(target.link()),
+              newLinkIds.getOrDefault(target.link(), target.link()),
               renames.mapName(Scope.DEVICE, target.device()),
               target.ifindex(),
               renames.mapName(Scope.DEVICE, target.peer()),

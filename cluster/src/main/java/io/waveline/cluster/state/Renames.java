@@ -6,6 +6,7 @@ import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
 import io.waveline.window.MaintenanceTarget;
 import io.waveline.window.MaintenanceTarget.Scope;
+import io.waveline.window.drain.DrainTarget;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -75,13 +76,26 @@ public record Renames(Map<MaintenanceTarget, String> newNameByTarget) {
     return mapName(Scope.LINK, link);
   }
 
-  /** Returns the new link ids whose former cable, if there was one, has left the topology. */
-  Set<String> findReusedLinkIds() {
-    return newNameByTarget.entrySet().stream()
-        .filter(rename -> rename.getKey().scope() == Scope.LINK)
-        .map(Map.Entry::getValue)
-        .filter(link -> !newNameByTarget.containsKey(new MaintenanceTarget(Scope.LINK, link)))
-        .collect(Collectors.toSet());
+  /**
+   * Returns the ids that drains take. A cable whose id passes to another without a rename of its
+   * own has left the topology, so its id is marked until that other cable gives it up.
+   */
+  Map<String, String> mapDrainedLinkIds() {
+    Map<String, String> newIds = new HashMap<>();
+    newNameByTarget.forEach(
+        (target, name) -> {
+          if (target.scope() == Scope.LINK) {
+            newIds.put(target.name(), name);
+          }
+        });
+    Set<String> takenIds = Set.copyOf(newIds.values());
+    for (String formerId : Set.copyOf(newIds.keySet())) {
+      if (!takenIds.contains(formerId)) {
+        newIds.put(DrainTarget.markRemoved(formerId), formerId);
+      }
+    }
+    takenIds.forEach(link -> newIds.putIfAbsent(link, DrainTarget.markRemoved(link)));
+    return newIds;
   }
 
   String mapName(Scope scope, String name) {

@@ -75,6 +75,19 @@ class DrainLogTest {
     assertThat(getDrain("a").state()).isEqualTo(State.GRANTED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"IN_SERVICE, false", "UNKNOWN, true", "OUT_OF_SERVICE, true"})
+  void tellsTheLocalizerWhetherTheLinkWasSeenBeforeItsGrant(Service service, boolean expected) {
+    activateCurrentVersion();
+    requestDrain("a", "west");
+
+    runWindows(1, service);
+
+    assertThat(state.getDrains().listQueries(windowMs))
+        .map(DrainQuery::wasUnseenInService)
+        .containsExactly(expected);
+  }
+
   @Test
   void changesTheBudgetOnlyFromItsPresentRevision() {
     Command change = new Command.SetDrainBudget(0, new DrainBudget(9, Map.of()));

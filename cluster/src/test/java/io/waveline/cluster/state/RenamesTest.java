@@ -203,9 +203,10 @@ class RenamesTest {
 
     renameLinks(1, "b", "a");
     commitWindow();
-    renameLinks(2, "a", "b");
-
     assertThat(state.getDrains().findDrain("d").orElseThrow().link()).isEqualTo("a (removed)");
+
+    renameLinks(2, "a", "b");
+    assertThat(state.getDrains().findDrain("d").orElseThrow().link()).isEqualTo("a");
   }
 
   @Test

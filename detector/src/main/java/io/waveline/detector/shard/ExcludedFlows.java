@@ -116,7 +116,7 @@ final class ExcludedFlows {
     int row = traced.rows[flow];
     for (int direction = 0; direction < 2; direction++) {
       int host = direction == 0 ? traits.sourceHosts[row] : traits.destinationHosts[row];
-      for (SwitchShares.Share share : shares.listShares(host, exporter)) {
+      for (SwitchShares.Share share : shares.listShares(host, direction, exporter)) {
         ambiguousLoads.add(
             Statistic.AMBIGUOUS_LOAD_KIB.getKey(2 * share.device() + direction),
             share.scaleLoad(traced.weights[flow] * traits.getLoadKibibytes(row)));

@@ -34,11 +34,11 @@ final class OutsideScan {
     int destination = traits.destinationHosts[row];
     if (traits.sourceHosts[row] >= topology.getSwitchCount()) {
       shares
-          .listShares(traits.sourceHosts[row], exporter)
+          .listShares(traits.sourceHosts[row], 0, exporter)
           .forEach(share -> addLoad(row, OutsideTraffic.FROM_HOSTS, share));
     } else if (destination >= topology.getSwitchCount()) {
       shares
-          .listShares(destination, exporter)
+          .listShares(destination, 1, exporter)
           .forEach(share -> addLoad(row, OutsideTraffic.TO_HOSTS, share));
       if (exporter != Topology.NONE
           && !topology.isAttached(destination, exporter)
@@ -83,7 +83,7 @@ final class OutsideScan {
     if (device >= topology.getSwitchCount()) {
       int meteringPoint =
           findMeteringPoint(
-              row, shares.listShares(device, chunks.exporters[row]).getFirst().device());
+              row, shares.listShares(device, direction, chunks.exporters[row]).getFirst().device());
       counts.addTo(
           Statistic.OUTSIDE_HOST_LOAD_KIB.getKey(
               OutsideTraffic.getHostCounterIndex(device, direction, meteringPoint)),

@@ -19,24 +19,44 @@ final class SwitchShares {
 
   private final RoutingView routing;
   private final Topology topology;
-  private final Map<Integer, List<Share>> sharesByAttachmentGroup = new HashMap<>();
+
+  /** By twice the attachment group, plus the direction. */
+  private final Map<Integer, List<Share>> sharesByKey = new HashMap<>();
 
   SwitchShares(RoutingView routing) {
     this.routing = routing;
     topology = routing.getTopology();
   }
 
-  /** A switch of {@code host} that is the flow's {@code exporter} has all of it. */
-  List<Share> listShares(int host, int exporter) {
-    return exporter != Topology.NONE && topology.isAttached(host, exporter)
-        ? List.of(new Share(exporter, 1))
-        : sharesByAttachmentGroup.computeIfAbsent(
-            topology.getAttachmentGroup(host),
-            _ -> divideTraffic(topology.listAttachedSwitches(host)));
+  /**
+   * A switch of {@code host} that is the flow's {@code exporter} has all of it.
+   *
+   * @param direction 0 for a flow that the host sends, and 1 for one that it receives
+   */
+  List<Share> listShares(int host, int direction, int exporter) {
+    if (exporter != Topology.NONE && topology.isAttached(host, exporter)) {
+      return List.of(new Share(exporter, 1));
+    }
+    return sharesByKey.computeIfAbsent(
+        2 * topology.getAttachmentGroup(host) + direction,
+        _ ->
+            direction == 0
+                ? divideSentTraffic(topology.listAttachedSwitches(host))
+                : divideReceivedTraffic(topology.listAttachedSwitches(host)));
+  }
+
+  /** A host does not know how many uplinks its switches have, but leaves one that has none. */
+  private List<Share> divideSentTraffic(int[] racks) {
+    int[] connectedRacks =
+        Arrays.stream(racks).filter(rack -> listSenders(rack).length > 0).toArray();
+    int[] usedRacks = connectedRacks.length == 0 ? racks : connectedRacks;
+    return Arrays.stream(usedRacks)
+        .mapToObj(rack -> new Share(rack, 1.0 / usedRacks.length))
+        .toList();
   }
 
   /** Each upper switch divides its traffic evenly among those {@code racks} that it routes to. */
-  private List<Share> divideTraffic(int[] racks) {
+  private List<Share> divideReceivedTraffic(int[] racks) {
     int[][] senders = Arrays.stream(racks).mapToObj(this::listSenders).toArray(int[][]::new);
     Map<Integer, Integer> rackCountBySender = new HashMap<>();
     Arrays.stream(senders)

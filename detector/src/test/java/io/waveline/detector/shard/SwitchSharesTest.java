@@ -24,9 +24,16 @@ class SwitchSharesTest {
   private final Topology topology = createTopology();
 
   @ParameterizedTest
-  @CsvSource({"t2, 0, 0.5", "t2, 3, 0.875", "t2, 4, 1", "t0, 0, 1"})
+  @CsvSource({
+    "t2, 1, 0, 0.5",
+    "t2, 1, 3, 0.875",
+    "t2, 1, 4, 1",
+    "t0, 1, 0, 1",
+    "s0, 0, 3, 0.5",
+    "s0, 0, 4, 1"
+  })
   void dividesLikeTheRoutesWhileUplinksOfTheSecondSwitchAreDrained(
-      String exporter, int drainedCount, double expectedFraction) {
+      String exporter, int direction, int drainedCount, double expectedFraction) {
     ShortestPathRoutes routes = new ShortestPathRoutes(topology);
     for (int spine = 0; spine < drainedCount; spine++) {
       routes.setLinkState(topology.findLink("t1-s" + spine), false);
@@ -36,7 +43,7 @@ class SwitchSharesTest {
 
     List<Share> shares =
         new SwitchShares(history.getView(topology, 0, 0))
-            .listShares(topology.findDevice("host"), topology.findDevice(exporter));
+            .listShares(topology.findDevice("host"), direction, topology.findDevice(exporter));
 
     assertThat(shares).contains(new Share(topology.findDevice("t0"), expectedFraction));
     assertThat(shares.stream().mapToDouble(Share::fraction).sum()).isEqualTo(1);

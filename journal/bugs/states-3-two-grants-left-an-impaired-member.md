@@ -1,0 +1,11 @@
+# states-3: two grants left a bundle only its blackholed member
+
+**Found by** an independent model testing the second fixes of drains.
+
+**How it showed.** Of three members, one had an alarm and one an unused grant. The third was granted.
+
+**Cause.** The fix of grants-2 took the granted sibling for a healthy one that stays.
+
+**Fix.** A granted sibling does not count. One in maintenance still does, by the code; that was not tried.
+
+**Tests.** `DrainSafetyTest.refusesTheLastHealthyMemberBesideAGrantedAndAnImpairedOne`.
