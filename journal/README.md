@@ -150,7 +150,10 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [An added member ended the wait for an absent holder](bugs/added-member-ends-wait-for-fragments.md)
 - [The advisory of a slow host ended and returned](bugs/advisory-ends-while-host-is-slow.md)
 - [A slow host's advisory hid later loss of its link](bugs/advisory-hides-later-loss.md)
+- [alarms-1: two brief stops of a rack switch raised an alarm on its only uplink](bugs/alarms-1-two-stops-blame-uplink.md)
+- [alarms-2: a second failing switch got link alarms in place of its advisory](bugs/alarms-2-second-failing-switch.md)
 - [alarms-3: a healthy cable that took a renamed link's former id inherited its alarm](bugs/alarms-3-reused-id-inherited-an-alarm.md)
+- [alarms-4: a partial blackhole on an uplink in maintenance raised an alarm on the other uplink](bugs/alarms-4-maintained-blackhole-blames-sibling.md)
 - [Cluster 11: alarms raised after a backup are not superseded](bugs/alarms-after-the-backup.md)
 - [Alarms despite port counters, and odds that were never measured](bugs/alarms-despite-counters.md)
 - [An Alertmanager restart lost a resolution](bugs/alertmanager-restart-loses-resolution.md)
@@ -318,6 +321,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [final-3: a rename ends the mute of an intermittent fault](bugs/final-3-rename-ends-mute-early.md)
 - [final-4: shared variation of the traffic is taken for a cut](bugs/final-4-shared-noise-taken-for-a-cut.md)
 - [first-drops: an agent that drops most samples can leave one of its first windows complete](bugs/first-drops.md)
+- [first-paced-flushes: paced flushes make a new cluster's third window incomplete](bugs/first-paced-flushes.md)
 - [A relay's first late messages went unreported](bugs/first-refusals-unreported.md)
 - [One flapping rack uplink stalled publication on the largest fabric](bugs/flapping-uplink.md)
 - [`alarms --follow` omitted the alarms of a cluster that was founded anew](bugs/follow-after-new-founding.md)
@@ -365,6 +369,9 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [ingest-6: sFlow sub-agents that share one counter make every window incomplete](bugs/ingest-6-shared-sflow-counter.md)
 - [ingest-7: NetFlow v9 behind a proxy loses its templates under reordering](bugs/ingest-7-reordering-behind-a-proxy.md)
 - [ingest-8: a cluster that was founded again refused relays' spools, in complete windows](bugs/ingest-8-spools-late-in-new-cluster.md)
+- [inlets-1: an inlet that shares a fast clock with its switches makes a Kafka backlog lose the other inlets' records](bugs/inlets-1-fast-inlet-with-fast-switches.md)
+- [inlets-2: the queue of a fast sFlow inlet makes a Kafka backlog lose the other inlets' records](bugs/inlets-2-fast-sflow-inlet-after-write-stall.md)
+- [inlets-3: `analyze` of a topic's export refuses the second run of a rebooted sFlow agent](bugs/inlets-3-topic-export-without-lease-tokens.md)
 - [input-1: After a carrier flap, FPM reported a next hop that the kernel had dropped](bugs/input-1-fpm-carrier-flap.md)
 - [input-10: another site's target was taken for a rename while the right one was down](bugs/input-10-other-site-while-a-target-is-down.md)
 - [input-2: two gnmic collectors hid a port's errors](bugs/input-2-alternating-collectors.md)
@@ -475,6 +482,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [operator-input-mistakes: four inputs were misread or refused unclearly](bugs/operator-input-mistakes.md)
 - [A voter of a former pair admitted an empty disk](bugs/outdated-voter-admits-empty-disk.md)
 - [oversized-request: a client that writes before it reads missed the answer 413](bugs/oversized-request.md)
+- [overstated-loss: an estimate of real loss can be too high](bugs/overstated-loss.md)
 - [partial-host-route: A route to a part of a host's prefix applied to the whole prefix](bugs/partial-host-route.md)
 - [A partly stored segment kept a new disk unready](bugs/partly-stored-segment-keeps-disk-unready.md)
 - [A new disk waited for a segment that no window needed](bugs/partly-stored-segment.md)
@@ -622,6 +630,8 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [SIGTERM left a relay's last second unsent](bugs/sigterm-leaves-last-second.md)
 - [An incast of the other racks makes windows incomplete beside silent racks](bugs/silent-rack-beside-incast.md)
 - [`WavelineRelaySilent` missed a relay that had received nothing since its start](bugs/silent-relay-rule.md)
+- [simulation-1848: a route feed never expired after a clock stepped back](bugs/simulation-1848-feed-timeout-after-a-clock-step.md)
+- [simulation-97: the wait for a route feed passed for an outage](bugs/simulation-97-feed-wait-taken-for-outage.md)
 - [skipped-windows-blame-switches: every switch was silent in a skipped window](bugs/skipped-windows-blame-switches.md)
 - [A relay gradually adopted a clock step that it had rejected](bugs/slew-to-rejected-clock.md)
 - [A slow clock and a repeated batch took back a correct watermark](bugs/slow-clock-rewinds-routes.md)
@@ -638,6 +648,13 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [After a restart of all nodes, a relay was waited for only 2 s](bugs/stale-sender-delays.md)
 - [A stalled spool disk stopped forwarding](bugs/stalled-spool-disk.md)
 - [Three wrong checks at the start of a node](bugs/start-up-checks.md)
+- [states-1: the outside traffic that dual-homed hosts send was divided like the routes toward them](bugs/states-1-sent-load-divided-like-routes.md)
+- [states-2: a drain stayed marked as removed after its cable had returned](bugs/states-2-removed-mark-outlasted-the-return.md)
+- [states-3: two grants left a bundle only its blackholed member](bugs/states-3-two-grants-left-an-impaired-member.md)
+- [states-4: a blackhole that begins after the grant passes for a drain](bugs/states-4-blackhole-after-the-grant.md)
+- [states-5: a grant moves to its sibling if their ids are exchanged during a rolling upgrade](bugs/states-5-member-ids-exchanged-during-an-upgrade.md)
+- [states-6: a healthy cable inherits the alarm of a cable that is absent from the inventory](bugs/states-6-absent-cables-alarm-is-inherited.md)
+- [states-7: an idle standby cable passes for drained](bugs/states-7-idle-standby-passes-for-drained.md)
 - [A step that the kernel always killed stopped publication](bugs/step-killed-every-time.md)
 - [A step that never ends, and figures that are not finite](bugs/step-that-never-ends.md)
 - [stress-1: one maintenance request a second stopped all publication](bugs/stress-1-maintenance-requests.md)
@@ -798,4 +815,10 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [W86: checks had been changed to suit the detector](bugs/w86-loosened-checks.md)
 - [A relay that stopped on a failing disk reported a watermark as dropped messages](bugs/watermark-counted-as-dropped.md)
 - [A webhook's 204 with a length header blocked its feed](bugs/webhook-status-204.md)
+- [windows-1: heavy loss of a few quiet switches made all windows incomplete](bugs/windows-1-heavy-loss-of-quiet-switches.md)
+- [windows-2: no wait for unknown senders after a pause of the analyzers](bugs/windows-2-pause-without-wait.md)
+- [windows-3: an outage early in an attempt shortened the wait for unknown senders](bugs/windows-3-shortened-wait.md)
+- [windows-4: flushes that lose their start or their end left windows complete](bugs/windows-4-flushes-that-lose-a-half.md)
+- [windows-5: a timer with drift or jitter made windows incomplete without loss](bugs/windows-5-drifting-timers.md)
+- [windows-6: one lost flush at the wrap at 2^32 stopped decoding](bugs/windows-6-loss-at-the-wrap.md)
 - [An emoji could crash the YAML parser](bugs/yaml-surrogate-pairs.md)
