@@ -10,5 +10,6 @@
 The second rule covers sFlow. A full buffer continues with such records, and the lagging inlet's become late.
 
 **Cost.** If an inlet and its switches share the same fast clock, and the error exceeds the buffer, the connector follows them. Those records equal a punctual inlet's beside a stalled one.
+The fix of inlets-1 reduces this cost.
 
 **Test.** `PartitionMergerTest.inletThatFallsBehindMakesNoOtherDatagramOfABacklogLate`.

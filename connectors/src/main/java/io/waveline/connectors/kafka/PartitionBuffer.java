@@ -46,11 +46,17 @@ final class PartitionBuffer {
   private long jumpedToUs = Long.MIN_VALUE;
 
   /**
-   * The latest time that is not of a fast clock: an export time has confirmed it, or the records
-   * have reached it in steps of at most {@code toleranceUs}. An inlet that writes late holds back
-   * the progress, but not this time.
+   * The latest time that is not of a fast clock: the records have reached it in steps of at most
+   * {@code toleranceUs}. An inlet that writes late holds back the progress, but not this time.
    */
   private long plausibleUs;
+
+  /**
+   * Whether the last plausible record is over {@code toleranceUs} before {@link #plausibleUs}. Only
+   * then does a confirmed time permit a larger step, because the punctual inlet may have had a gap.
+   * Otherwise, the switch may share its inlet's fast clock.
+   */
+  private boolean isInletLagging;
 
   private Block fullBlock = new Block();
   private Block openBlock = new Block();
@@ -69,7 +75,7 @@ final class PartitionBuffer {
 
   /**
    * {@code isDoubtful} is whether the capture time proves no progress, and {@code isConfirmed}
-   * whether the datagram's export time shows that it is not ahead.
+   * whether the datagram's export time shows that it is not ahead of its switch's clock.
    */
   void addDatagram(long offset, Datagram datagram, boolean isDoubtful, boolean isConfirmed) {
     skipRecord(offset);
@@ -79,7 +85,8 @@ final class PartitionBuffer {
       return;
     }
     plausibleUs = Math.max(plausibleUs, getProgressUs(/* isIdle= */ false));
-    if (isConfirmed || datagram.captureTimeUs <= plausibleUs + toleranceUs) {
+    if ((isConfirmed && isInletLagging) || datagram.captureTimeUs <= plausibleUs + toleranceUs) {
+      isInletLagging = datagram.captureTimeUs < plausibleUs - toleranceUs;
       plausibleUs = Math.max(plausibleUs, datagram.captureTimeUs);
     }
     latestTimeUs = Math.max(latestTimeUs, datagram.captureTimeUs);

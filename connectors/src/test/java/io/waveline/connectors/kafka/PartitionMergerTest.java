@@ -203,9 +203,28 @@ class PartitionMergerTest {
     }
   }
 
+  /** The second inlet falls behind by up to 30 s, and the first has no records for 4 s. */
+  @Test
+  void punctualInletWithAGapLosesNothingBesideALaggingInlet() {
+    SplittableRandom random = new SplittableRandom(0);
+    List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+    Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (int index = 0; index < 12_000; index++) {
+      boolean isDelayed = random.nextBoolean();
+      int timeS = 1_000 + (index - (isDelayed ? Math.min(3_000, index / 2) : 0)) / 100;
+      if (isDelayed || timeS < 1_014 || timeS >= 1_018) {
+        Datagram datagram = createDatagram(timeS, timeS);
+        topic.get(random.nextInt(2)).add(datagram);
+        if (!isDelayed) {
+          expected.add(datagram);
+        }
+      }
+    }
+    checkRelease(topic, expected, /* isContinued= */ true, 40_000, random, 0);
+  }
+
   /** The inlet and its switches are 30 s ahead, and have 30% of the records. */
   @Test
-  @ExpectedFailure(bug = "inlets-1", message = "to be less than or equal to:\n  3000000L")
   void inletWithTheFastClockOfItsSwitchesMakesNoOtherDatagramOfABacklogLate() {
     SplittableRandom random = new SplittableRandom(0);
     List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
@@ -216,6 +235,26 @@ class PartitionMergerTest {
       Datagram datagram = createDatagram(timeS, timeS);
       topic.get(random.nextInt(2)).add(datagram);
       if (!isFast) {
+        expected.add(datagram);
+      }
+    }
+    checkRelease(topic, expected, /* isContinued= */ true, 40_000, random, 0);
+  }
+
+  /** Of the records, 30% are 30 s ahead with their switches, and 30% fall behind by up to 30 s. */
+  @Test
+  @ExpectedFailure(bug = "inlets-1", message = "to be less than or equal to:\n  3000000L")
+  void fastInletBesideALaggingInletMakesNoOtherDatagramOfABacklogLate() {
+    SplittableRandom random = new SplittableRandom(0);
+    List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+    Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (int index = 0; index < 12_000; index++) {
+      int decile = random.nextInt(10);
+      int offsetS = decile < 3 ? 30 : decile < 6 ? -Math.min(30, index / 200) : 0;
+      int timeS = 1_000 + index / 100 + offsetS;
+      Datagram datagram = createDatagram(timeS, timeS);
+      topic.get(random.nextInt(2)).add(datagram);
+      if (decile >= 6) {
         expected.add(datagram);
       }
     }
