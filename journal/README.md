@@ -572,6 +572,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Tests that became weaker after the module move](bugs/review-of-tests-after-the-module-move.md)
 - [Review of the tests that changed before the release](bugs/review-of-tests-before-the-release.md)
 - [Review of the tests and promises that changed for analysis version 13](bugs/review-of-tests-changed-for-version-13.md)
+- [The tests that were changed for analysis version 14](bugs/review-of-tests-changed-for-version-14.md)
 - [Review of the tests and promises that changed since a712c322](bugs/review-of-tests-changed-since-a712c322.md)
 - [The third site kept all shards after a cut had healed (cluster 26)](bugs/roles-after-a-healed-cut.md)
 - [A localizer that is slow from its start, and continual restarts](bugs/roles-and-timeouts.md)
