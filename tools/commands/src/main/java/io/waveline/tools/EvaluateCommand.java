@@ -39,7 +39,7 @@ final class EvaluateCommand implements Callable<Integer> {
       paramLabel = "CASES",
       defaultValue = "faults",
       description =
-          "Suites (faults, known-queues, life-cycle, exporters, redundancy, events, operations, stratified, held-out, coverage, large, full-size, full-size-events), their cases, or scenario files; CASE:SEED is one run. Default: faults.")
+          "Suites (faults, known-queues, life-cycle, exporters, redundancy, events, operations, stratified, held-out, held-out-2, coverage, large, full-size, full-size-events), their cases, or scenario files; CASE:SEED is one run. Default: faults.")
   private List<String> selectors;
 
   @Option(names = "--output", paramLabel = "DIR", description = "Default: ${DEFAULT-VALUE}.")

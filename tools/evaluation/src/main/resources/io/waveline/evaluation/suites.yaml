@@ -428,6 +428,25 @@ suites:
         - {type: transit_degradation, repeat: 3, start_s: {uniform: [180, 720]}}
         - {type: offload_regression, repeat: 3, start_s: {uniform: [180, 720]}}
 
+  # The same for held-out-operations-2.yaml.
+  held-out-2:
+    held-out-kinds-2:
+      extends: cloud
+      duration_s: 900
+      fabric: {pods_per_region: 4, racks_per_pod: {integer: [7, 10]}, hosts_per_rack: {integer: [8, 12]}}
+      events:
+        - {type: operations, repeat: 30, every_s: 18}
+        - {type: neighbor_resolution_failure, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: ecmp_table_overflow, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: premature_advertisement, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: shared_buffer_exhaustion, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: ecn_misconfiguration, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: wan_reroute, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: packet_reordering, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: timestamp_batching, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: memory_bandwidth_contention, repeat: 3, start_s: {uniform: [180, 720]}}
+        - {type: retry_storm, repeat: 3, start_s: {uniform: [180, 720]}}
+
   coverage:
     datagram-loss:
       events:

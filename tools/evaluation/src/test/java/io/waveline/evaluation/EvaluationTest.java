@@ -219,6 +219,8 @@ class EvaluationTest {
         "events",
         "operations",
         "stratified",
+        "held-out",
+        "held-out-2",
         "coverage"
       })
   void everyBuiltInCaseIsValid(String suite) throws Exception {

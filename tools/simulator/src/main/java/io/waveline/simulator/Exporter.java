@@ -8,6 +8,7 @@ import io.waveline.flow.encoding.ExportFormat;
 import io.waveline.simulator.scenario.ExportSpec;
 import io.waveline.simulator.scenario.SeededRandom;
 import io.waveline.simulator.traffic.MeteringLoss;
+import io.waveline.simulator.traffic.TimestampBatches;
 import java.util.List;
 
 /** One switch's export process: its clock, its encoder and the fate of its datagrams. */
@@ -25,6 +26,7 @@ final class Exporter {
   private final RecordObserver observer;
   private final List<Timeline.Outage> outages;
   private final List<MeteringLoss> meteringLosses;
+  private final List<TimestampBatches> timestampBatches;
   private final SeededRandom random;
   private long nowUs;
   private long nextTemplateUs = Long.MIN_VALUE;
@@ -54,6 +56,10 @@ final class Exporter {
         simulation.timeline.disturbances.meteringLosses.stream()
             .filter(loss -> loss.switchIndex() == switchIndex)
             .toList();
+    timestampBatches =
+        simulation.timeline.disturbances.timestampBatches.stream()
+            .filter(batches -> batches.switchIndex() == switchIndex)
+            .toList();
     export = new SwitchExport(spec.drawVariants(simulation.getScenario().seed(), switchIndex));
     encoder =
         ExportEncoder.create(
@@ -65,6 +71,15 @@ final class Exporter {
     encoder.setSequence(random.nextLong());
     encoder.setBootTimeMs(
         simulation.getStartMs() - 3_600_000 - random.nextIndex(Integer.MAX_VALUE));
+  }
+
+  /** Returns this switch's timestamp for a packet; both arguments are true times. */
+  long getTimestampUs(long timeUs, long exportUs) {
+    long timestampUs = timeUs;
+    for (int index = 0; index < timestampBatches.size(); index++) {
+      timestampUs = timestampBatches.get(index).getTimestampUs(timestampUs, exportUs);
+    }
+    return timestampUs + clockOffsetUs;
   }
 
   /** Applies the metering losses to {@code record}, and returns whether any packet was counted. */

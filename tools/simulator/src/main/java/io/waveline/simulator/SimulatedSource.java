@@ -233,8 +233,8 @@ final class SimulatedSource implements DatagramSource {
     record.octets =
         slice.octets + (spec.protocol() == ExportProtocol.SFLOW5 ? ETHERNET_OVERHEAD_BYTES : 0);
     record.packets = slice.packets;
-    record.startUs = slice.startUs + exporter.clockOffsetUs;
-    record.endUs = slice.endUs + exporter.clockOffsetUs;
+    record.startUs = exporter.getTimestampUs(slice.startUs, nowUs);
+    record.endUs = exporter.getTimestampUs(slice.endUs, nowUs);
     if (!exporter.meterRecord(record, flow.id)) {
       return;
     }

@@ -6,6 +6,7 @@ import io.waveline.simulator.network.Forwarding;
 import io.waveline.simulator.network.RackRange;
 import io.waveline.simulator.network.RouteChange;
 import io.waveline.simulator.network.Switch;
+import io.waveline.simulator.operations.EcmpTableOverflow;
 import io.waveline.simulator.operations.Operation;
 import io.waveline.simulator.operations.Site;
 import io.waveline.simulator.scenario.Effect;
@@ -80,6 +81,9 @@ final class Timeline {
       int eventIndex = index;
       if (event.effect() instanceof Effect.Elephants elephants) {
         elephantEvents.add(routes -> addElephants(placed, eventIndex, elephants, routes, random));
+      }
+      if (event.effect() instanceof EcmpTableOverflow) {
+        reservations.add(new Reservation(interval, IntSet.of(network.getLowerSwitch(link).index)));
       }
       if (event.effect() instanceof Operation operation) {
         operation.applyTo(

@@ -70,7 +70,7 @@ final class PairedCaptures {
         "{start_s: 10, duration_s: 20, target: {link: L5}, type: %s}".formatted(typeAndKeys));
   }
 
-  private static Capture captureEvents(String events) {
+  static Capture captureEvents(String events) {
     return Capture.create(
         "",
         """

@@ -3,9 +3,6 @@ package io.waveline.simulator.operations;
 import static io.waveline.simulator.scenario.Ranges.requireRange;
 
 import io.waveline.simulator.scenario.Effect;
-import io.waveline.simulator.scenario.TrafficSpec.ServiceSpec;
-import io.waveline.simulator.traffic.Flow;
-import io.waveline.simulator.traffic.Workload;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 
@@ -25,35 +22,13 @@ public record RegionFailover(int hosts, double flowFactor) implements Operation 
 
   @Override
   public void applyTo(Site site) {
-    ServiceSpec service = site.traffic().getService(0);
-    Workload.Transfers transfers =
-        new Workload.Transfers(
-            service.medianBytes(),
-            service.sizeSigma(),
-            Double.POSITIVE_INFINITY,
-            1000 * service.thinkTimeMs(),
-            Flow.Reply.ACCEPT);
     IntList servers = site.drawGroup(Effect.Scope.POD, hosts);
     IntList clients = site.getHosts(Effect.Scope.FABRIC);
     clients.removeAll(
         new IntOpenHashSet(
             site.network().spec.regions() > 1 ? site.getHosts(Effect.Scope.REGION) : servers));
     for (int host : servers) {
-      double flowRate =
-          Math.min(
-              flowFactor * site.traffic().getMeanHostFlowRate(),
-              site.getSpareHostRate(host) / 2 / transfers.getMeanBytes());
-      site.addWorkload(
-          new Workload(
-              site.interval(),
-              host,
-              clients,
-              true,
-              service.responseFraction(),
-              service.port(),
-              1,
-              flowRate,
-              transfers));
+      site.addFirstServiceFlows(host, clients, flowFactor);
     }
   }
 }

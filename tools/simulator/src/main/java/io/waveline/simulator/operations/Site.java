@@ -6,8 +6,10 @@ import io.waveline.simulator.network.RackRange;
 import io.waveline.simulator.network.RouteChange;
 import io.waveline.simulator.scenario.Effect;
 import io.waveline.simulator.scenario.SeededRandom;
+import io.waveline.simulator.scenario.TrafficSpec.ServiceSpec;
 import io.waveline.simulator.traffic.Condition;
 import io.waveline.simulator.traffic.Disturbances;
+import io.waveline.simulator.traffic.Flow;
 import io.waveline.simulator.traffic.Footprint;
 import io.waveline.simulator.traffic.HostRule;
 import io.waveline.simulator.traffic.Interval;
@@ -174,6 +176,20 @@ public record Site(
     network.listCables(directedLink).forEach(cable -> disturbances.addCondition(cable, condition));
   }
 
+  /** Adds an effect on the port counters to all cables of a logical link. */
+  void addPortEffect(int directedLink, Interval span, PortEffect.Type type, double value) {
+    network
+        .listCables(directedLink)
+        .forEach(cable -> disturbances.addPortEffect(cable, span, type, value));
+  }
+
+  /** Makes a switch drop the packets for a logical link in its lookup, so no port counts them. */
+  void dropBeforePort(int directedLink, Interval span) {
+    addCondition(
+        directedLink, createCondition(span, 1, 0, Double.POSITIVE_INFINITY, ServiceMasks.ALL));
+    addPortEffect(directedLink, span, PortEffect.Type.LOAD_FACTOR, 0);
+  }
+
   /** Returns one of the directed cables that carry the traffic of a logical link. */
   int selectCable(int directedLink) {
     int[] cables =
@@ -191,6 +207,36 @@ public record Site(
     double rate = workload.flowRate() * workload.transfers().getMeanBytes();
     addLoad(2 * workload.host(), workload.interval(), rate * workload.outboundFraction());
     addLoad(2 * workload.host() + 1, workload.interval(), rate * (1 - workload.outboundFraction()));
+  }
+
+  /**
+   * Adds connections from {@code clients} to the first service on {@code host}: {@code flowFactor}
+   * for each flow of an average host, up to half of the link's spare capacity.
+   */
+  void addFirstServiceFlows(int host, IntList clients, double flowFactor) {
+    ServiceSpec service = traffic.getService(0);
+    Workload.Transfers transfers =
+        new Workload.Transfers(
+            service.medianBytes(),
+            service.sizeSigma(),
+            Double.POSITIVE_INFINITY,
+            1000 * service.thinkTimeMs(),
+            Flow.Reply.ACCEPT);
+    double flowRate =
+        Math.min(
+            flowFactor * traffic.getMeanHostFlowRate(),
+            getSpareHostRate(host) / 2 / transfers.getMeanBytes());
+    addWorkload(
+        new Workload(
+            interval,
+            host,
+            clients,
+            true,
+            service.responseFraction(),
+            service.port(),
+            1,
+            flowRate,
+            transfers));
   }
 
   private IntList drawSubset(int[] values, int count) {

@@ -24,7 +24,11 @@ public record OperationCatalog(Map<String, Kind> kinds) {
   /** The kinds that the detector was not tuned on. They are drawn only where a case names them. */
   public static final OperationCatalog HELD_OUT = loadCatalog("held-out-operations");
 
-  public static final OperationCatalog ALL = mergeCatalogs(BUILT_IN, HELD_OUT);
+  /** A second, independent set of such kinds. */
+  public static final OperationCatalog HELD_OUT_2 = loadCatalog("held-out-operations-2");
+
+  public static final OperationCatalog ALL =
+      mergeCatalogs(mergeCatalogs(BUILT_IN, HELD_OUT), HELD_OUT_2);
 
   /**
    * One kind of event.

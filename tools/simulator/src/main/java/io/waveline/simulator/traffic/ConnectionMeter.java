@@ -185,6 +185,9 @@ final class ConnectionMeter {
       resentCount += drawDrops(events.dataLosses, fraction, recoverableCount, dataDrops);
       lostAckCount = drawDrops(events.ackLosses, fraction, ackCount - 1, ackDrops);
     }
+    if (flow.spuriousRetransmissionRate > 0) {
+      resentCount += random.nextBinomial(recoverableCount, flow.spuriousRetransmissionRate);
+    }
     ackCount = Math.min(segmentCount, ackCount + MAX_EXTRA_ACKS_PER_LOSS * resentCount);
     long gapCount = resentCount;
     for (long remaining = Math.round(events.timeoutCount); remaining > 0; remaining--) {

@@ -43,6 +43,7 @@ public final class Disturbances {
   public final HostRules hostRules;
   public final List<Footprint> footprints = new ArrayList<>();
   public final List<MeteringLoss> meteringLosses = new ArrayList<>();
+  public final List<TimestampBatches> timestampBatches = new ArrayList<>();
 
   /** For each rack, the first and the last time at which its flows can meet a condition. */
   final long[] rackSpansUs;

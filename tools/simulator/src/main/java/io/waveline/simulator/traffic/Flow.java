@@ -81,6 +81,9 @@ public final class Flow {
   /** Time spent waiting for an application, in addition to the transfer. */
   double waitUs;
 
+  /** The part of the segments that is retransmitted although it arrives. */
+  double spuriousRetransmissionRate;
+
   boolean isServiceSlow;
 
   /** Whether the flow waits for a pause of its destination to end. */

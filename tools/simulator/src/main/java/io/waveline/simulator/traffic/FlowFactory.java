@@ -220,6 +220,7 @@ final class FlowFactory {
     flow.isNewConnection = false;
     flow.applicationUs = 0;
     flow.waitUs = 0;
+    flow.spuriousRetransmissionRate = 0;
     flow.isServiceSlow = false;
     flow.isPaused = false;
     flow.isIncast = false;

@@ -65,6 +65,12 @@ public sealed interface HostRule {
   record OutsidePath(Interval interval, double share, double roundTripUs, double windowBytes)
       implements HostRule {}
 
+  /** The host reorders what it sends, and retransmits {@code retransmissionRate} of it. */
+  record Reordering(Interval interval, double retransmissionRate) implements HostRule {}
+
+  /** The host resets new connections to the services that last over {@code timeoutUs}. */
+  record RequestTimeout(Interval interval, long serviceMask, long timeoutUs) implements HostRule {}
+
   /** A {@code share} of the services' responses is a short error, sent after {@code timeoutUs}. */
   record ErrorResponses(Interval interval, long serviceMask, double share, double timeoutUs)
       implements HostRule {}

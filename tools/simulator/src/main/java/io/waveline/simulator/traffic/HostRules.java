@@ -154,6 +154,24 @@ public final class HostRules {
             flow.isServiceSlow = true;
           }
         }
+        case HostRule.Reordering reordering -> {
+          if (isActive && usesTcp && host == flow.source) {
+            flow.spuriousRetransmissionRate = reordering.retransmissionRate();
+            flow.isServiceSlow = true;
+          }
+        }
+        case HostRule.RequestTimeout timeout -> {
+          if (isActive
+              && isServer
+              && usesTcp
+              && flow.isNewConnection
+              && flow.reply == Flow.Reply.ACCEPT
+              && ServiceMasks.containsService(timeout.serviceMask(), flow.service)
+              && flow.startUs + timeout.timeoutUs() < flow.deadlineUs) {
+            flow.deadlineUs = flow.startUs + timeout.timeoutUs();
+            flow.isResetAtDeadline = true;
+          }
+        }
         case HostRule.ErrorResponses errors -> {
           if (isActive
               && isServer

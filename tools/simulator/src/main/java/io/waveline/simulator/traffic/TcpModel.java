@@ -129,7 +129,7 @@ final class TcpModel {
       progress.stallStartUs = Progress.NOT_STALLED;
     }
     progress.nowUs = Math.max(progress.nowUs, Math.min(progress.resumeUs, endUs));
-    progress.lossRate = dataLossRate;
+    progress.lossRate = dataLossRate + flow.spuriousRetransmissionRate;
     long fromUs = progress.nowUs;
     double fromFraction = progress.fraction;
     double durationUs = getDurationUs(flow);
@@ -159,8 +159,9 @@ final class TcpModel {
     double rate = Math.min(flow.rate, rateLimit * flow.rateNoise);
     // Cumulative ACKs hide the loss of one ACK; the window only suffers from consecutive losses.
     double windowLossRate = dataLossRate + ackLossRate * ackLossRate;
-    if (windowLossRate > 0) {
-      double windowBytes = SQUARE_ROOT_LAW_CONSTANT * spec.mssBytes() / Math.sqrt(windowLossRate);
+    double reductionRate = windowLossRate + flow.spuriousRetransmissionRate;
+    if (reductionRate > 0) {
+      double windowBytes = SQUARE_ROOT_LAW_CONSTANT * spec.mssBytes() / Math.sqrt(reductionRate);
       rate = Math.min(rate, flow.rateNoise * windowBytes / roundTripUs);
     }
     double networkUs =
