@@ -54,7 +54,7 @@ record DetectorState(
   private static final Section RATES = new Section("fabric_rates", 1);
   private static final Section EXPORTS = new Section("export_profile", 6);
   private static final int OLDEST_EXPORTS_VERSION = 2;
-  private static final Section WATCHLIST = new Section("watchlist", 11);
+  private static final Section WATCHLIST = new Section("watchlist", 12);
 
   private static final Section HOSTS = new Section("host_offsets", 1);
   private static final Section REFERENCES = new Section("reference_baselines", 2);
@@ -68,7 +68,7 @@ record DetectorState(
   private static final Section STOPPED = new Section("stopped_links", 3);
 
   /** A new version must migrate it, or the open advisories would never be superseded. */
-  private static final Section ADVISORIES = new Section("advisories", 1);
+  private static final Section ADVISORIES = new Section("advisories", 2);
 
   /** A new version must migrate it, or a fault that is under way would be learned as normal. */
   private static final Section BASELINES = new Section("link_baselines", 1);
@@ -138,7 +138,7 @@ record DetectorState(
             .readSection(MAINTENANCE, MaintenanceTies::readFrom)
             .orElseGet(MaintenanceTies::new);
     state.watchlist.advisories =
-        checkpoint.readSection(ADVISORIES, Advisories::readFrom).orElseGet(Advisories::new);
+        checkpoint.readAnyVersion(ADVISORIES, Advisories::readFrom).orElseGet(Advisories::new);
     return previous.getContentHash().equals(topology.getContentHash())
         ? state
         : state.changeTopology(previous, topology, context.startMs());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.fabric.EcmpHash;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,19 @@ class AdvisoryTest {
     assertThat(listAdvisoryChanges(fabric)).containsExactly(UPLINK_SET + " raised");
     assertThat(listAdvisoryChanges(fabric.runWindows(14, HEALTHY)))
         .containsExactly(UPLINK_SET + " raised", UPLINK_SET + " RECOVERED");
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+  }
+
+  @Test
+  void endsAnAdvisoryWhoseLinkIdPassesToAnotherCable() {
+    Consumer<TestFabric.Flow> slowHost = TestFabric.slowFlows(flow -> flow.crosses("host5"));
+    fabric.runWindows(14, HEALTHY).runWindows(10, slowHost).hostLinkIdOffset = 1;
+
+    assertThat(listAdvisoryChanges(fabric.runWindows(1, slowHost)))
+        .containsExactly("HOST_OR_LINK [host5] raised", "HOST_OR_LINK [host5] DRAINED");
+    assertThat(listAdvisoryChanges(fabric.runWindows(10, slowHost)))
+        .hasSize(3)
+        .endsWith("HOST_OR_LINK [host6] raised");
     assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 

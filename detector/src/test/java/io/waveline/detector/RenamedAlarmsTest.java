@@ -3,7 +3,6 @@ package io.waveline.detector;
 import static io.waveline.detector.TestFabric.HEALTHY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.TestFabric.Flow;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,7 +49,6 @@ class RenamedAlarmsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "states-6", message = "alarm of the healthy cable")
   void healthyCableThatTakesTheIdOfAnAbsentCableInheritsNoAlarm() {
     fabric.uplinkIdSuffix = "";
     fabric.removedLink = LINK;
@@ -62,6 +60,16 @@ class RenamedAlarmsTest {
     assertThat(fabric.listAlarmChanges())
         .as("alarm of the healthy cable")
         .endsWith(LINK + " DRAINED");
+  }
+
+  @Test
+  void healthyCableThatTakesTheIdAsTheAlarmedCableLeavesInheritsNoAlarm() {
+    fabric.uplinkIdSuffix = "";
+    fabric.removedLink = LINK;
+    fabric.idOverrides.put(TestFabric.getUplinkId(3, 0), LINK);
+    fabric.runWindows(1, HEALTHY);
+
+    assertThat(fabric.listAlarmChanges()).containsExactly(LINK + " raised", LINK + " DRAINED");
   }
 
   @Test

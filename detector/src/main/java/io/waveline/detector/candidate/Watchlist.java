@@ -358,8 +358,8 @@ public final class Watchlist implements WatchedLinks {
   }
 
   /**
-   * Keeps the open alarms by link id, and the evidence of unchanged links unless it rests on paths
-   * that the change corrects.
+   * Keeps each open alarm unless its link id passes to another cable, and the evidence of unchanged
+   * links unless it rests on paths that the change corrects.
    */
   public void changeTopology(TopologyChange change) {
     Topology previous = change.previous();
@@ -369,6 +369,7 @@ public final class Watchlist implements WatchedLinks {
     slowHosts.changeTopology(change);
     audits.changeTopology(change);
     maintenanceTies.changeTopology(change);
+    advisories.changeTopology(change);
     removedAlarms.changeTopology(change);
     ports.renumberSwitches(device -> keepsPaths ? change.mapSwitch(device) : Topology.NONE);
     List<Candidate> oldCandidates = List.copyOf(candidates.values());
@@ -382,16 +383,15 @@ public final class Watchlist implements WatchedLinks {
         old.changeTopology(change);
         candidates.put(link, old);
       } else if (alarm != null && link == Topology.NONE) {
-        removedAlarms.addAlarm(
-            previous.getLinkId(old.getLink()), alarm, change.mapCable(old.getLink()));
-      } else if (alarm != null && change.hasOtherId(old.getLink())) {
+        removedAlarms.addAlarm(old.getLink(), alarm, change);
+      } else if (alarm != null && change.reassignsId(old.getLink())) {
         removedAlarms.addExpiredAlarm(previous.getLinkId(old.getLink()), alarm);
       } else if (alarm != null) {
         candidates.put(link, old.copyAlarm(link));
       }
     }
     removedAlarms
-        .removeReturnedAlarms(current)
+        .removeReturnedAlarms(change)
         .forEach(
             (link, alarm) -> candidates.computeIfAbsent(link, Candidate::new).openAlarm(alarm));
   }
@@ -545,8 +545,7 @@ public final class Watchlist implements WatchedLinks {
       candidate.openAlarm(new OpenAlarm(entry.hypothesis()));
       watchlist.candidates.put(candidate.getLink(), candidate);
     }
-    open.removedLinkIds()
-        .forEach(id -> watchlist.removedAlarms.addAlarm(id, new OpenAlarm(0), Topology.NONE));
+    open.removedLinkIds().forEach(id -> watchlist.removedAlarms.addAlarm(id, new OpenAlarm(0)));
     return watchlist;
   }
 }

@@ -2,9 +2,12 @@ package io.waveline.detector.lifecycle;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.AdvisoryCause;
 import io.waveline.window.verdict.AdvisoryChange;
+import io.waveline.window.verdict.AdvisoryReason;
+import io.waveline.window.verdict.Evidence;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -21,6 +24,25 @@ public final class Advisories {
   private static final int RECENT_WINDOW_COUNT = 3;
 
   final List<Advisory> entries = new ArrayList<>();
+
+  /** The open advisories that a change of the topology has ended, until they are superseded. */
+  private final List<Advisory> endedEntries = new ArrayList<>();
+
+  /**
+   * Ends each advisory with a link id that passes to another cable. That of a switch stays, because
+   * it names the same device as before.
+   */
+  public void changeTopology(TopologyChange change) {
+    for (Advisory advisory : List.copyOf(entries)) {
+      if (advisory.subject.cause() != AdvisoryCause.SWITCH
+          && advisory.subject.listLinks(change.previous()).anyMatch(change::reassignsId)) {
+        entries.remove(advisory);
+        if (advisory.isOpen) {
+          endedEntries.add(advisory);
+        }
+      }
+    }
+  }
 
   /** Returns the links whose evidence decides when the open advisories end. */
   public IntStream listLeadingLinks(Topology topology) {
@@ -71,7 +93,8 @@ public final class Advisories {
 
   /**
    * Gives each advisory one of a window's {@code proposals}, which are ordered strongest first: the
-   * first suspected fault, the first with its subject, or else the first that matches.
+   * first suspected fault, the first with its subject, or else the first that matches. The result
+   * begins with the supersessions of {@link #endedEntries}.
    */
   List<AdvisoryChange> applyProposals(List<Proposal> proposals, long endMs) {
     Map<Advisory, Proposal> selected = new LinkedHashMap<>();
@@ -88,6 +111,10 @@ public final class Advisories {
                               : first));
     }
     List<AdvisoryChange> changes = new ArrayList<>();
+    for (Advisory ended : endedEntries) {
+      changes.add(ended.createSupersession(AdvisoryReason.DRAINED, new Evidence(0, 0, 0)));
+    }
+    endedEntries.clear();
     selected.forEach(
         (advisory, proposal) -> changes.addAll(advisory.applyProposal(proposal, endMs)));
     return changes;
@@ -144,12 +171,15 @@ public final class Advisories {
   }
 
   public void writeTo(BinaryWriter writer) {
-    writer.writeList(entries, Advisory::writeTo);
+    writer.writeList(entries, Advisory::writeTo).writeList(endedEntries, Advisory::writeTo);
   }
 
-  public static Advisories readFrom(BinaryReader reader) {
+  public static Advisories readFrom(BinaryReader reader, int version) {
     Advisories advisories = new Advisories();
     advisories.entries.addAll(reader.readList(Advisory::readFrom));
+    if (version > 1) {
+      advisories.endedEntries.addAll(reader.readList(Advisory::readFrom));
+    }
     return advisories;
   }
 }

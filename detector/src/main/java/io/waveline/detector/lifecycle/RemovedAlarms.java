@@ -2,6 +2,7 @@ package io.waveline.detector.lifecycle;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.topology.CableEnds;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.AlarmChange;
@@ -11,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The open alarms of links that left the inventory, kept in case that change is reverted. The alarm
@@ -20,9 +23,15 @@ public final class RemovedAlarms {
   /**
    * @param renamedLink the cable under its new id, or {@link Topology#NONE}
    * @param hasSuccessor whether the new id has had an alarm
+   * @param ends null if the alarm has expired, or if its checkpoint lacks them
    */
   private record Entry(
-      String linkId, OpenAlarm alarm, int windowCount, int renamedLink, boolean hasSuccessor) {
+      String linkId,
+      OpenAlarm alarm,
+      int windowCount,
+      int renamedLink,
+      boolean hasSuccessor,
+      @Nullable CableEnds ends) {
     boolean hasExpired() {
       return windowCount
           >= OpenAlarm.GRACE_WINDOWS
@@ -31,21 +40,38 @@ public final class RemovedAlarms {
                   : alarm.countRemainingPauseWindows());
     }
 
-    Entry withRenamedLink(int link) {
-      return new Entry(linkId, alarm, windowCount, link, hasSuccessor);
+    Entry changeTopology(TopologyChange change) {
+      int link = renamedLink == Topology.NONE ? Topology.NONE : change.mapCable(renamedLink);
+      CableEnds newEnds = ends == null ? null : change.mapEnds(ends);
+      return new Entry(linkId, alarm, windowCount, link, hasSuccessor, newEnds);
+    }
+
+    /** {@code link} has the id of this entry in the current topology. */
+    boolean isOtherCable(int link, TopologyChange change) {
+      return renamedLink == Topology.NONE
+          ? ends != null && change.isOtherCable(link, ends)
+          : renamedLink != link;
     }
   }
 
   private final List<Entry> entries = new ArrayList<>();
 
-  /** {@code renamedLink} is the cable under its new id, or {@link Topology#NONE}. */
-  public void addAlarm(String linkId, OpenAlarm alarm, int renamedLink) {
-    entries.add(new Entry(linkId, alarm, 0, renamedLink, false));
+  /** Adds the alarm of the previous {@code link}, whose id {@code change} removes. */
+  public void addAlarm(int link, OpenAlarm alarm, TopologyChange change) {
+    Topology previous = change.previous();
+    entries.add(
+        new Entry(previous.getLinkId(link), alarm, 0, link, false, CableEnds.of(previous, link))
+            .changeTopology(change));
+  }
+
+  /** Adds an alarm of whose cable only the id is known. */
+  public void addAlarm(String linkId, OpenAlarm alarm) {
+    entries.add(new Entry(linkId, alarm, 0, Topology.NONE, false, null));
   }
 
   /** Adds an alarm that ends with this window, because its id now names another cable. */
   public void addExpiredAlarm(String linkId, OpenAlarm alarm) {
-    entries.addFirst(new Entry(linkId, alarm, OpenAlarm.GRACE_WINDOWS, Topology.NONE, false));
+    entries.addFirst(new Entry(linkId, alarm, OpenAlarm.GRACE_WINDOWS, Topology.NONE, false, null));
   }
 
   public List<String> listLinkIds() {
@@ -58,29 +84,25 @@ public final class RemovedAlarms {
 
   /** Call this before adding the alarms that {@code change} removes. */
   public void changeTopology(TopologyChange change) {
-    entries.replaceAll(
-        entry ->
-            entry.renamedLink == Topology.NONE
-                ? entry
-                : entry.withRenamedLink(change.mapCable(entry.renamedLink)));
+    entries.replaceAll(entry -> entry.changeTopology(change));
   }
 
   /**
-   * Removes the alarms whose links are in {@code topology}, and returns them by link. An alarm ends
-   * if its cable is still there under another id.
+   * Removes the alarms whose ids are in the current topology, and returns them by link. An alarm
+   * ends if another cable has its id.
    */
-  public Map<Integer, OpenAlarm> removeReturnedAlarms(Topology topology) {
+  public Map<Integer, OpenAlarm> removeReturnedAlarms(TopologyChange change) {
     Map<Integer, OpenAlarm> alarms = new TreeMap<>();
     for (Entry entry : List.copyOf(entries)) {
-      int link = topology.findLink(entry.linkId);
+      int link = change.current().findLink(entry.linkId);
       if (link == Topology.NONE || entry.hasExpired()) {
         continue;
       }
       entries.remove(entry);
-      if (entry.renamedLink == Topology.NONE || entry.renamedLink == link) {
-        alarms.put(link, entry.alarm);
-      } else {
+      if (entry.isOtherCable(link, change)) {
         addExpiredAlarm(entry.linkId, entry.alarm);
+      } else {
+        alarms.put(link, entry.alarm);
       }
     }
     return alarms;
@@ -94,7 +116,8 @@ public final class RemovedAlarms {
       Entry entry = entries.get(index);
       if (entry.renamedLink == link && !entry.hasSuccessor) {
         alarm.inheritPauses(entry.alarm, entry.windowCount);
-        entries.set(index, new Entry(entry.linkId, entry.alarm, entry.windowCount, link, true));
+        entries.set(
+            index, new Entry(entry.linkId, entry.alarm, entry.windowCount, link, true, entry.ends));
       }
     }
   }
@@ -108,7 +131,8 @@ public final class RemovedAlarms {
                 entry.alarm,
                 entry.windowCount + 1,
                 entry.renamedLink,
-                entry.hasSuccessor));
+                entry.hasSuccessor,
+                entry.ends));
     List<AlarmChange> changes =
         entries.stream()
             .filter(Entry::hasExpired)
@@ -128,7 +152,8 @@ public final class RemovedAlarms {
           writer
               .writeVarLong(entry.windowCount)
               .writeInt(entry.renamedLink)
-              .writeBoolean(entry.hasSuccessor);
+              .writeBoolean(entry.hasSuccessor)
+              .writeList(Stream.ofNullable(entry.ends).toList(), CableEnds::writeTo);
         });
   }
 
@@ -141,6 +166,9 @@ public final class RemovedAlarms {
                     OpenAlarm.readFrom(reader, version),
                     reader.readVarInt(),
                     version > 9 ? reader.readInt() : Topology.NONE,
-                    version > 9 && reader.readBoolean())));
+                    version > 9 && reader.readBoolean(),
+                    version > 11
+                        ? reader.readList(CableEnds::readFrom).stream().findFirst().orElse(null)
+                        : null)));
   }
 }

@@ -9,8 +9,37 @@ import java.util.stream.IntStream;
 
 /** Maps the indexes of one topology to those of the next, or to {@link Topology#NONE}. */
 public record TopologyChange(Topology previous, Topology current) {
-  /** Returns the device with the same name, or else the one that it was renamed to. */
+  /**
+   * Returns the device with the same name, or else the one that it was renamed to. Another device
+   * can reuse an address, so a renamed one must also keep a cable.
+   */
   public int mapDevice(int device) {
+    int target = matchDevice(device);
+    return target == Topology.NONE
+            || current.getDeviceName(target).equals(previous.getDeviceName(device))
+            || previous.getPortCount(device) == 0
+            || previous.listEgressLinks(device).anyMatch(egress -> keepsCable(egress, target))
+        ? target
+        : Topology.NONE;
+  }
+
+  /**
+   * Returns whether {@code target} reaches the neighbor of {@code egress} at the same port of that
+   * neighbor, or by a link with the same id.
+   */
+  private boolean keepsCable(int egress, int target) {
+    int neighbor = matchDevice(previous.getTargetDevice(egress));
+    return current
+        .listEgressLinks(target)
+        .anyMatch(
+            link ->
+                current.getTargetDevice(link) == neighbor
+                    && (current.getTargetIfindex(link) == previous.getTargetIfindex(egress)
+                        || current.getLinkId(link >> 1).equals(previous.getLinkId(egress >> 1))));
+  }
+
+  /** Returns the device with the same name, or else one with a new name and the same address. */
+  private int matchDevice(int device) {
     int sameName = current.findDevice(previous.getDeviceName(device));
     if (sameName != Topology.NONE) {
       return sameName;
@@ -104,6 +133,38 @@ public record TopologyChange(Topology previous, Topology current) {
   public boolean hasOtherId(int link) {
     int target = mapCable(link);
     return target != Topology.NONE && !current.getLinkId(target).equals(previous.getLinkId(link));
+  }
+
+  /** Returns {@code ends} with the names that their devices have in the current topology. */
+  public CableEnds mapEnds(CableEnds ends) {
+    return ends.mapDevices(
+        name -> {
+          int device = previous.findDevice(name);
+          int target = device == Topology.NONE ? Topology.NONE : mapDevice(device);
+          return target == Topology.NONE ? name : current.getDeviceName(target);
+        });
+  }
+
+  /** Returns whether the id of the previous {@code link} now names another cable. */
+  public boolean reassignsId(int link) {
+    int successor = current.findLink(previous.getLinkId(link));
+    return successor != Topology.NONE
+        && (hasOtherId(link) || isOtherCable(successor, mapEnds(CableEnds.of(previous, link))));
+  }
+
+  /**
+   * Returns whether the current {@code link} is another cable than the one that last had its id,
+   * whose {@code ends} have the current names. A link that keeps a port or both devices is an
+   * edited row of that cable, unless it had another id before.
+   */
+  public boolean isOtherCable(int link, CableEnds ends) {
+    int cable = ends.findLink(current);
+    if (cable != Topology.NONE) {
+      return cable != link;
+    }
+    CableEnds linkEnds = CableEnds.of(current, link);
+    return new TopologyChange(/* previous= */ current, /* current= */ previous).hasOtherId(link)
+        || !(ends.sharesPort(linkEnds) || ends.hasSameDevices(linkEnds));
   }
 
   /**
