@@ -49,7 +49,6 @@ public final class ClusterState {
 
   private static final int MIN_VERSION_WITH_CONFIRMED_ALARMS = 8;
   private static final int MIN_VERSION_WITH_FEED_ASSIGNMENTS = 10;
-  private static final int MIN_VERSION_WITH_RENAMES = 13;
   private static final int MIN_VERSION_WITH_FORMER_MUTES = 14;
 
   /** Up to this version, {@link Command.ActivateAnalysis} also activated the rules of the log. */
@@ -645,9 +644,12 @@ public final class ClusterState {
     return getTopologyHash(getEffectiveMs(fromMs));
   }
 
-  /** Returns whether every member can apply {@link Command.SetTopologyWithRenames}. */
+  /**
+   * Returns whether every member applies {@link Command.SetTopologyWithRenames} to maintenance,
+   * mutes, drains and budgets.
+   */
   public boolean supportsRenames() {
-    return hasTopology() && getLogVersion() >= MIN_VERSION_WITH_RENAMES;
+    return getLogVersion() >= DrainLog.MIN_VERSION_WITH_RENAMES;
   }
 
   private void applyRenames() {

@@ -51,7 +51,7 @@ public final class DrainLog implements SnapshotPart {
    * The log version from which drains follow renames, note their service, and no grant precedes its
    * window.
    */
-  private static final int MIN_VERSION_WITH_RENAMES = 14;
+  static final int MIN_VERSION_WITH_RENAMES = 14;
 
   /** In the order of their requests. */
   private final Map<String, DrainProgress> drainById = new LinkedHashMap<>();

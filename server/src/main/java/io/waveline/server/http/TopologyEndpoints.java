@@ -21,10 +21,12 @@ import io.waveline.common.UnixTimes;
 import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
 import io.waveline.window.AnalysisSettings;
+import io.waveline.window.MaintenanceTarget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -150,7 +152,7 @@ public final class TopologyEndpoints {
 
   private Command createChange(EncodedTopology topology, long fromMs) {
     Command.SetTopology change = new Command.SetTopology(topology.blobHash(), fromMs);
-    if (!node.query(analyzer -> analyzer.getState().supportsRenames())) {
+    if (!node.query(analyzer -> analyzer.getState().hasTopology())) {
       return change;
     }
     ContentHash previousHash =
@@ -160,9 +162,24 @@ public final class TopologyEndpoints {
         previousHash.equals(topology.blobHash())
             ? Renames.NONE
             : Renames.compareTopologies(loadTopology(previousHash), topology.topology());
-    return renames.isEmpty()
-        ? change
-        : new Command.SetTopologyWithRenames(change, previousHash, renames);
+    if (renames.isEmpty()) {
+      return change;
+    }
+    if (!node.query(analyzer -> analyzer.getState().supportsRenames())) {
+      throw createUpgradeError(renames);
+    }
+    return new Command.SetTopologyWithRenames(change, previousHash, renames);
+  }
+
+  private static ConflictResponse createUpgradeError(Renames renames) {
+    Map.Entry<MaintenanceTarget, String> first =
+        renames.newNameByTarget().entrySet().iterator().next();
+    return new ConflictResponse(
+        "the topology renames %s '%s' to '%s', which drains, budgets, maintenance and mutes cannot follow during this upgrade; load it once every member is upgraded, and remove a member that will not return"
+            .formatted(
+                first.getKey().scope().name().toLowerCase(Locale.ROOT),
+                first.getKey().name(),
+                first.getValue()));
   }
 
   private static byte[] readPart(Context context, String name) throws IOException {
