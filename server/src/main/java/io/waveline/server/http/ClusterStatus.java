@@ -3,6 +3,7 @@ package io.waveline.server.http;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.waveline.cluster.Analyzer;
+import io.waveline.cluster.pipeline.localizer.SenderTracker;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.RouteLog;
@@ -116,7 +117,7 @@ public record ClusterStatus(
         state.getOpenAdvisories().size(),
         state.getLastAdvisoryOffset(),
         state.getAdvisoryOffsets().getEventCount(),
-        List.copyOf(state.getSenders()),
+        state.getSenders().stream().map(SenderTracker::parseSenderId).distinct().toList(),
         membership.getMembers().stream()
             .map(
                 member ->

@@ -446,7 +446,8 @@ public final class SenderTracker {
     return registrations;
   }
 
-  static String parseSenderId(String registration) {
+  /** Returns the sender's id in a logged {@code registration}. */
+  public static String parseSenderId(String registration) {
     return registration.replace(EXTENDED_SUFFIX, "");
   }
 
