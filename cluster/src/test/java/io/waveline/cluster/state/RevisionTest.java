@@ -22,6 +22,17 @@ class RevisionTest {
     assertThat(restarted.getTopologyHash(Long.MAX_VALUE)).isEqualTo(new ContentHash(0, 3));
   }
 
+  @Test
+  void refusesDelayedChangeAfterALaterRequestForThePresentValue() {
+    ClusterState state = new ClusterState();
+    state.apply(new Command.Initialize(new ContentHash(0, 1), AnalysisSettings.DEFAULT));
+    Command delayed = createChange(state, 2);
+
+    assertThat(state.apply(createChange(state, 1))).isTrue();
+
+    assertThat(state.apply(delayed)).isFalse();
+  }
+
   private static Command createChange(ClusterState state, long topologyNumber) {
     Command change =
         new Command.SetTopology(new ContentHash(0, topologyNumber), Command.NEXT_WINDOW);
