@@ -1,11 +1,15 @@
-# swapped-event-ports: an old event is described with another cable's ports (open)
+# swapped-event-ports: an old event was described with another cable's ports
 
 **Found by** an independent model testing the operator's tools.
 
 **How it showed.** After two cables exchanged their ids, the description of an earlier alarm named the other cable's ports.
 
-**Cause.** The feeds and the deliveries look an event's link id up in the present inventory. Open events at a selected time use that time's inventory.
+**Cause.** The feeds and the deliveries looked an event's link id up in the present inventory.
 
-**Why it is open.** No fix was tried. `EventLinks` could follow the cable, but it decodes and compares a whole inventory for each version that a list of events spans, on every refresh of the console, and a lost blob would stop a delivery. The renames of each change should be archived instead, which changes the stored format.
+**Fix.** `EventLocator` looks the id up in the inventory of the event's window, or in that of its raised event if it ended as `drained`. The description has the present link if that shares a port with
+the cable, and otherwise the link as it was. No inventories are compared, and no stored format changes.
 
-**Test.** `PastStateTest.describesAnOldEventWithItsCableAfterAnExchangeOfIds`, an expected failure.
+**Cost.** The first description of an event decodes its inventory, if that is not in memory. Each node then keeps the latest 16,384 links. If that inventory is lost, the event is described and delivered without ports.
+An event from before the oldest retained inventory uses that one. Its `url` still opens the page of the link id. The time was not measured on a large fabric.
+
+**Tests.** `describesAnOldEventWithItsCableAfterAnExchangeOfIds` and `describesEachEventWithTheCableOfItsAlarmAcrossAnExchangeOfIds` in `PastStateTest`.

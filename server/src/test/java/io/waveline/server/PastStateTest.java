@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
-import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.AlarmReason;
+import io.waveline.window.verdict.Evidence;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -135,17 +137,51 @@ class PastStateTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "swapped-event-ports", message = "ports of the alarmed cable")
   void describesAnOldEventWithItsCableAfterAnExchangeOfIds() throws Exception {
+    exchangeEdgeIds();
+
+    assertThat(cluster.get("/api/v1/alarms?describe=true&limit=1").body())
+        .as("ports of the alarmed cable")
+        .contains("Ethernet1/7");
+  }
+
+  @Test
+  void describesEachEventWithTheCableOfItsAlarmAcrossAnExchangeOfIds() throws Exception {
+    cluster.publishAdvisory(5, true);
+    exchangeEdgeIds();
+    cluster.publishWindow(
+        6, AlarmChange.supersede("edge0", AlarmReason.DRAINED, new Evidence(0, 0, 0)));
+    cluster.publishWindow(7, raise("edge0"));
+
+    assertThat(listDescribedHosts("alarms")).containsExactly("h0", "h0", "h1", "h0", "h0", "h1");
+    assertThat(listDescribedHosts("advisories/open")).containsExactly("h1");
+  }
+
+  @Test
+  void describesAnOpenAlarmAfterBothDevicesAreRenamed() throws Exception {
+    cluster.putTopology(
+        TestCluster.DEVICES.replace("h0", "host").replace("s0", "leaf"),
+        TestCluster.LINKS.replace("h0", "host").replace("s0", "leaf"),
+        0);
+
+    assertThat(cluster.get("/api/v1/alarms/open?describe=true").body()).contains("Ethernet1/7");
+  }
+
+  private void exchangeEdgeIds() throws Exception {
     String links =
         TestCluster.LINKS
             .replace("edge0,", "swapped,")
             .replace("edge1,", "edge0,")
             .replace("swapped,", "edge1,");
-    cluster.putTopology(TestCluster.DEVICES, links, 0);
+    assertThat(cluster.putTopology(TestCluster.DEVICES, links, 0).statusCode()).isEqualTo(200);
+  }
 
-    assertThat(cluster.get("/api/v1/alarms?describe=true&limit=1").body())
-        .as("ports of the alarmed cable")
-        .contains("Ethernet1/7");
+  private List<String> listDescribedHosts(String path) throws Exception {
+    return cluster
+        .get("/api/v1/" + path + "?describe=true")
+        .body()
+        .lines()
+        .map(line -> Json.MAPPER.readTree(line).at("/locations/0/a/device").asString())
+        .toList();
   }
 }

@@ -206,7 +206,7 @@ public final class FeedDelivery implements Delivery {
 
   private void sendEvents(HttpClient client, List<FeedEvent> events)
       throws IOException, InterruptedException {
-    EventViews views = new EventViews(node.loadTopology(), receiver.getConsoleUrl());
+    EventViews views = new EventViews(node, node.loadTopology(), receiver.getConsoleUrl());
     if (receiver.isAlertmanager()) {
       Set<Long> openOffsets =
           node.query(analyzer -> feed.getOpenEvents(analyzer.getState())).stream()

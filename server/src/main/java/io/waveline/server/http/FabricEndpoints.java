@@ -105,7 +105,7 @@ final class FabricEndpoints {
         fabric.topology(), parameter, Requests.requireParameter(context, parameter));
   }
 
-  private static EventViews createViews(Context context, FabricAtTime fabric) {
-    return new EventViews(fabric.topology(), context.scheme() + "://" + context.host());
+  private EventViews createViews(Context context, FabricAtTime fabric) {
+    return new EventViews(node, fabric.topology(), context.scheme() + "://" + context.host());
   }
 }

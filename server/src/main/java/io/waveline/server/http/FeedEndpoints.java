@@ -106,7 +106,7 @@ final class FeedEndpoints {
         || !node.query(analyzer -> analyzer.getState().hasTopology())) {
       return event -> event;
     }
-    return new EventViews(topology.get(), context.scheme() + "://" + context.host())
+    return new EventViews(node, topology.get(), context.scheme() + "://" + context.host())
         ::toDescribedJson;
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
+import io.waveline.server.NodeAccess;
 import io.waveline.server.views.FabricViews.LinkView;
 import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
@@ -24,7 +25,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Describes alarm and advisory events for people: where, what, since when, and the evidence. */
 public final class EventViews {
-  private static final int MAX_LOCATION_COUNT = 64;
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss 'UTC'", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
@@ -32,25 +32,26 @@ public final class EventViews {
   /**
    * The fields that a described event has beside its own.
    *
-   * @param locations the event's links that are still in the inventory; truncated
+   * @param locations the event's links whose ids are still in the inventory; truncated
    * @param url the console's page with the evidence
    * @param precision absent if too few events of its kind were measured
    */
   public record Description(
       String headline, List<LinkView> locations, String url, @Nullable Precision precision) {}
 
-  private final Topology topology;
+  private final EventLocator locator;
   private final String consoleUrl;
 
-  public EventViews(Topology topology, String consoleUrl) {
-    this.topology = topology;
+  public EventViews(NodeAccess node, Topology topology, String consoleUrl) {
+    locator = new EventLocator(node, topology);
     this.consoleUrl = consoleUrl.replaceAll("/+$", "");
   }
 
   public Description describeEvent(FeedEvent event) {
+    List<LinkView> locations = locator.locateLinks(event);
     return switch (event) {
-      case AlarmEvent alarm -> describeAlarm(alarm);
-      case AdvisoryEvent advisory -> describeAdvisory(advisory);
+      case AlarmEvent alarm -> describeAlarm(alarm, locations);
+      case AdvisoryEvent advisory -> describeAdvisory(advisory, locations);
     };
   }
 
@@ -115,16 +116,15 @@ public final class EventViews {
     };
   }
 
-  private Description describeAlarm(AlarmEvent alarm) {
-    List<String> links = List.of(alarm.link());
+  private Description describeAlarm(AlarmEvent alarm, List<LinkView> locations) {
     return new Description(
         "Link "
-            + formatLinks(links)
+            + formatLinks(List.of(alarm.link()), locations)
             + ": "
             + (alarm.reason() == null
                 ? formatImpairment(alarm)
                 : "alarm " + formatEnd(alarm.reason())),
-        locateLinks(links),
+        locations,
         consoleUrl
             + "/#/link?id="
             + URLEncoder.encode(alarm.link(), StandardCharsets.UTF_8)
@@ -133,16 +133,16 @@ public final class EventViews {
         Precision.findPrecision(alarm));
   }
 
-  private Description describeAdvisory(AdvisoryEvent advisory) {
+  private Description describeAdvisory(AdvisoryEvent advisory, List<LinkView> locations) {
     return new Description(
         "Advisory %s on link %s: %s"
             .formatted(
                 advisory.id(),
-                formatLinks(advisory.links()),
+                formatLinks(advisory.links(), locations),
                 advisory.reason() == null
                     ? formatImpairment(advisory) + "; " + formatCause(advisory)
                     : formatEnd(advisory.reason())),
-        locateLinks(advisory.links()),
+        locations,
         consoleUrl + "/#/advisory?offset=" + advisory.offset(),
         Precision.findPrecision(advisory));
   }
@@ -151,21 +151,13 @@ public final class EventViews {
     return "superseded (" + reason.name().toLowerCase(Locale.ROOT) + ")";
   }
 
-  private String formatLinks(List<String> ids) {
+  private static String formatLinks(List<String> ids, List<LinkView> locations) {
     return ids.getFirst()
-        + locateLinks(ids.subList(0, 1)).stream()
+        + locations.stream()
+            .filter(link -> link.id().equals(ids.getFirst()))
             .map(link -> " (" + link.formatLocation() + ")")
             .findFirst()
             .orElse("")
         + (ids.size() == 1 ? "" : " and " + (ids.size() - 1) + " more");
-  }
-
-  private List<LinkView> locateLinks(List<String> ids) {
-    return ids.stream()
-        .mapToInt(topology::findLink)
-        .filter(link -> link != Topology.NONE)
-        .limit(MAX_LOCATION_COUNT)
-        .mapToObj(link -> FabricViews.describeLink(topology, link, null))
-        .toList();
   }
 }
