@@ -1,6 +1,6 @@
 # sender-id-suffix: the cluster's status showed an internal suffix in a sender's id
 
-**Found by** an independent model testing the fix of known-9.
+**Found by** a model reviewing the server's statements.
 
 **How it showed.** `senders` in `/api/v1/cluster` listed a Kafka connector as `ab-extended` instead of `ab`.
 
