@@ -10,7 +10,6 @@ import io.waveline.cluster.state.TopologyHistory;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.Topology;
 import io.waveline.runtime.EventLoop;
-import io.waveline.server.views.PastLinkCache;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +33,6 @@ public final class NodeAccess {
   private record Target(EventLoop loop, Analyzer analyzer, PublicationTracker publication) {}
 
   private final ArchiveReader archive = new ArchiveReader(this::loadBlob);
-  private final PastLinkCache pastLinks = new PastLinkCache();
   private volatile @Nullable Target attached;
 
   /** Ends the start-up, during which every call throws {@link UnavailableException}. */
@@ -90,10 +88,6 @@ public final class NodeAccess {
                 Optional.ofNullable(
                     analyzer.getRouting().getTopologies().getIfPresent(version.hash())))
         .orElseGet(() -> archive.loadTopology(version));
-  }
-
-  public PastLinkCache getPastLinks() {
-    return pastLinks;
   }
 
   public ArchiveReader getArchive() {

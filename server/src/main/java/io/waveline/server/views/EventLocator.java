@@ -32,6 +32,9 @@ import java.util.function.Predicate;
 final class EventLocator {
   private static final int MAX_LOCATION_COUNT = 64;
 
+  /** An entry depends only on the content of a topology, so all requests can share it. */
+  private static final PastLinkCache PAST_LINKS = new PastLinkCache();
+
   private final NodeAccess node;
   private final Topology topology;
   private final Map<Long, StoredTopology> versionByStartMs = new HashMap<>();
@@ -103,7 +106,7 @@ final class EventLocator {
 
   private Optional<PastLink> findPastLink(StoredTopology version, String id) {
     PastLinkCache.Key key = new PastLinkCache.Key(version.hash(), id);
-    PastLinkCache.Entry entry = node.getPastLinks().findEntry(key);
+    PastLinkCache.Entry entry = PAST_LINKS.findEntry(key);
     if (entry == null) {
       Topology past = loadTopology(version).orElse(null);
       if (past == null) {
@@ -116,7 +119,7 @@ final class EventLocator {
                   ? null
                   : new PastLink(
                       CableEnds.of(past, link), FabricViews.describeLink(past, link, null)));
-      node.getPastLinks().putEntry(key, entry);
+      PAST_LINKS.putEntry(key, entry);
     }
     return Optional.ofNullable(entry.link());
   }

@@ -8,7 +8,7 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The most recently used links of events, so that a repeated request decodes no topology. */
-public final class PastLinkCache {
+final class PastLinkCache {
   private static final int MAX_ENTRY_COUNT = 16_384;
 
   record Key(ContentHash topologyHash, String linkId) {}
