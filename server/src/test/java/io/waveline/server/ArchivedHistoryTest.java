@@ -71,6 +71,36 @@ class ArchivedHistoryTest {
     assertThat(getAnswers(0, 0)).contains("the topology of 2023-11-14T22:13:20Z is not retained");
   }
 
+  @Test
+  void showsTheEarlyEndOfAMaintenanceThatEndedAfterItsWindowWasArchived() throws Exception {
+    cluster = new TwoPodCluster(directory, 1);
+    cluster.sendRoutes(2_000);
+    cluster.publishWindow(0);
+    cluster.nodes.send(
+        "POST",
+        "/api/v1/maintenance",
+        "{\"id\":\"M1\",\"link\":\"up0\",\"reason\":\"optic\",\"duration_ms\":3600000}");
+    cluster.publishWindow(1);
+    // A change of the topology completes an archive page.
+    cluster.setLinks(TwoPodCluster.LINKS.replace("db0", "renamed"));
+    cluster.publishWindow(2);
+    NodeAccess node = cluster.nodes.getNode(0);
+    TestCluster.waitUntil(
+        () -> node.query(analyzer -> analyzer.getState().getArchive().getEndMs() > getStartMs(1)));
+    String plannedAnswers = getAnswers(0, 1);
+
+    cluster.nodes.send("DELETE", "/api/v1/maintenance/M1", "");
+    String endedAnswers = getAnswers(0, 1);
+    assertThat(endedAnswers).isNotEqualTo(plannedAnswers);
+    for (int window = 3; window < 1_003; window++) {
+      cluster.nodes.publishWindow(window);
+    }
+    TestCluster.waitUntil(() -> getAnswers(0, 1).contains(EVIDENCE_EXPIRED));
+
+    assertThat(getAnswers(0, 1))
+        .isEqualTo(endedAnswers.replace(EVIDENCE_RETAINED, EVIDENCE_EXPIRED));
+  }
+
   /** Returns the answers about each window at the time when it was the latest. */
   private List<String> publishFirstWindows() throws Exception {
     List<String> answers = new ArrayList<>();

@@ -39,6 +39,7 @@ public final class RelayPairRun {
   private static final int IDLE_AGENT_COUNT = 4_100;
   private static final int MAX_FAULT_SECONDS = 40;
   private static final int IDLE_SECONDS = 180;
+  private static final int HASH_EXPIRY_SECONDS = 660;
   private static final long CONVERGENCE_TIMEOUT_MS = 120_000;
 
   /** How often a passing run reached the cases that it is meant to test. */
@@ -104,7 +105,10 @@ public final class RelayPairRun {
                   .setSource(TestFabric.getExporter(subAgent % TestFabric.RACK_COUNT), 1)
                   .setPayload(payload, 0, payload.length));
     }
-    return run.execute();
+    Result result = run.execute();
+    run.delayCopiesUntilNextBoot();
+    run.compareWindows(run.awaitOutcomes());
+    return result;
   }
 
   private Result execute() throws IOException {
@@ -146,9 +150,7 @@ public final class RelayPairRun {
         isolateRandomRelay();
       }
       if (random.nextBoolean()) {
-        ExportEncoder exporter = exporters.get(random.nextInt(EXPORTER_COUNT));
-        exporter.setSequence(1);
-        exporter.setBootTimeMs(getTimeMs());
+        rebootExporter(exporters.get(random.nextInt(EXPORTER_COUNT)));
       }
       if (random.nextInt(3) == 0) {
         cluster.getMachine(random.nextInt(NODE_IDS.size())).cutPower();
@@ -173,6 +175,35 @@ public final class RelayPairRun {
     isIdle = false;
     runTraffic(random.nextInt(MAX_FAULT_SECONDS));
     endFaults();
+  }
+
+  /**
+   * A paused relay reads one second's datagrams when their rebooted agents have the same numbers
+   * and uptimes again. Their hashes have expired, so only the token shows that they are copies.
+   */
+  private void delayCopiesUntilNextBoot() {
+    DecodingRelay relay = relays.getFirst();
+    int uptimeSeconds = random.nextInt(10, MAX_FAULT_SECONDS);
+    exporters.forEach(this::rebootExporter);
+    runTraffic(uptimeSeconds);
+    relay.pausedUntilMs = Long.MAX_VALUE;
+    runTraffic(1);
+    int socketCapacity = relay.socket.size();
+    runTraffic(10);
+    isIdle = true;
+    runTraffic(HASH_EXPIRY_SECONDS);
+    isIdle = false;
+    runTraffic(10);
+    exporters.forEach(this::rebootExporter);
+    runTraffic(uptimeSeconds);
+    relay.socket.subList(socketCapacity, relay.socket.size()).clear();
+    relay.pausedUntilMs = 0;
+    runTraffic(1);
+  }
+
+  private void rebootExporter(ExportEncoder exporter) {
+    exporter.setSequence(1);
+    exporter.setBootTimeMs(getTimeMs());
   }
 
   private void restoreFromBackup() throws IOException {

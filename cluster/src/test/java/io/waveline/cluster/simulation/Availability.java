@@ -1,6 +1,7 @@
 package io.waveline.cluster.simulation;
 
 import io.waveline.cluster.pipeline.localizer.RouteFeedTimer;
+import io.waveline.cluster.state.ClusterState;
 import io.waveline.common.Windows;
 import io.waveline.window.verdict.WindowLine;
 
@@ -8,6 +9,9 @@ import io.waveline.window.verdict.WindowLine;
 final class Availability {
   /** The target for publication while nodes fail, of which the promise allows twice as much. */
   static final long MAX_DELAY_MS = 60_000;
+
+  /** The reconnection of a feed can use up a third of the timeout. */
+  private static final long MIN_EXPIRING_OUTAGE_MS = RouteFeedTimer.TIMEOUT_MS * 2 / 3;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -21,6 +25,14 @@ final class Availability {
 
   /** The total time in which a region has had no working route feed. */
   private long feedOutageMs;
+
+  private long lastFeedOutageMs = Long.MIN_VALUE;
+
+  /** The first window after one that all feeds had routed since their last outage. */
+  private long recoveredWindowMs = Long.MIN_VALUE;
+
+  /** The part of {@link #feedOutageMs} before {@link #recoveredWindowMs}. */
+  private long recoveredOutageMs;
 
   private long maxDelayMs;
   private long measuredFromMs;
@@ -42,15 +54,25 @@ final class Availability {
     feedTimeoutExpectedUntilMs = timeMs;
   }
 
-  /** The reconnection of a feed can use up a third of the timeout. */
   boolean mayHaveExpiredFeed() {
-    return feedOutageMs >= RouteFeedTimer.TIMEOUT_MS * 2 / 3;
+    return feedOutageMs >= MIN_EXPIRING_OUTAGE_MS;
   }
 
-  /** Call it when a feed has expired. */
-  void checkFeedExpiry() {
-    Invariant.P4_CONNECTED_FEED_IS_AWAITED.require(
-        mayHaveExpiredFeed(), "a route feed expired after outages of only %d ms", feedOutageMs);
+  /** An outage justifies no expiry after all feeds have recovered from it. */
+  void checkFeedExpiry(ClusterState state) {
+    long nextWindowMs = state.getNextWindowStartMs();
+    if (!state.getExpiredRouteFeeds().isEmpty()) {
+      // A lagging analyzer can still show an expiry from before the recovery.
+      long outageMs = feedOutageMs - (nextWindowMs > recoveredWindowMs ? recoveredOutageMs : 0);
+      Invariant.P4_CONNECTED_FEED_IS_AWAITED.require(
+          outageMs >= MIN_EXPIRING_OUTAGE_MS,
+          "a route feed expired after outages of only %d ms",
+          outageMs);
+    } else if (recoveredOutageMs < feedOutageMs
+        && nextWindowMs > lastFeedOutageMs + Windows.LENGTH_MS) {
+      recoveredWindowMs = nextWindowMs;
+      recoveredOutageMs = feedOutageMs;
+    }
   }
 
   /** Returns the longest time that a complete window waited while a majority was reachable. */
@@ -75,6 +97,7 @@ final class Availability {
   void update() {
     long nowMs = cluster.getTimeMs();
     feedOutageMs += wasEveryRegionFed ? 0 : nowMs - lastUpdateMs;
+    lastFeedOutageMs = wasEveryRegionFed ? lastFeedOutageMs : nowMs;
     lastUpdateMs = nowMs;
     wasEveryRegionFed = RouteFeedHost.isEveryRegionFed(cluster);
     boolean available =

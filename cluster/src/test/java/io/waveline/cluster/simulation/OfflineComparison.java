@@ -177,15 +177,17 @@ final class OfflineComparison {
           SimulatedCluster.toRunTimeMs(context.startMs()),
           topology.getLinkId(link >> 1));
     }
-    return hasUnknownSpan
-        ? new WindowContext(
-            context.startMs(),
-            topology,
-            context.previousTopology(),
-            logged,
-            context.settings(),
-            context.maintenance())
-        : context;
+    if (!hasUnknownSpan) {
+      return context;
+    }
+    KnownRoutesCheck.compareRoutes(logged, context.routing());
+    return new WindowContext(
+        context.startMs(),
+        topology,
+        context.previousTopology(),
+        logged,
+        context.settings(),
+        context.maintenance());
   }
 
   private static Topology findTopology(SimulatedCluster cluster, ContentHash hash) {

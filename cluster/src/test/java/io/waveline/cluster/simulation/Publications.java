@@ -136,9 +136,7 @@ final class Publications {
       ClusterState state = analyzer.getState();
       cluster.proposals.recordAttempt(state.getAttempt());
       roleVersions.checkAssignment(state);
-      if (!state.getExpiredRouteFeeds().isEmpty()) {
-        cluster.availability.checkFeedExpiry();
-      }
+      cluster.availability.checkFeedExpiry(state);
       long firstMs = state.getFirstWindowStartMs();
       Invariant.P1_CONNECTED_SENDER_LOSES_NOTHING.require(
           firstMs == ClusterState.NO_WINDOW || firstMs == cluster.workload.startMs,
