@@ -34,4 +34,4 @@ Six further runs of the second row were planned, and were stopped or not started
 - **A hanging transmit queue** raised one, after 56 s. With one seed, `transmit_queue_hang` with `queues: 1` and an upward `blackhole` of all flows give captures that are identical byte for byte until the NIC's reset.
   With four queues and `flow_fraction: 0.25`, the simulator applies the same condition and only selects the flows with another salt. Both got a `blackhole` alarm, after 50 and 60 s. The records cannot separate them.
 - **Two events on one host** raised the other. The host had an advisory for a wrong MTU during a `mtu_misconfiguration` of seven hosts, and then an `offload_regression` limited its flows to 896 Mbit/s. The alarm for `loss` came 143 s later.
-  The probable cause is that each other cause is fitted alone, while loss explains both the waits and the ceiling. No fix was tried. Four hosts with both events in a small fabric got only advisories in 120 s, so this has no test.
+  The probable cause is that each other cause is fitted alone, while loss explains both the waits and the ceiling. No fix was tried. It was later reproduced as [mtu-and-offload](mtu-and-offload.md).

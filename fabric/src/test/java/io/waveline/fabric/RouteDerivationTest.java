@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.DestinationClasses;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.Forwarding;
+import io.waveline.fabric.forwarding.PathSet;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.routes.LinkEventReader;
@@ -153,6 +156,40 @@ final class RouteDerivationTest {
         .filteredOn(update -> new NextHops(update.nextHops()).isUnknown())
         .extracting(RouteUpdate::deviceName)
         .containsOnly("t1", "t2", "s2");
+  }
+
+  /** With host routes, no flow toward h2 takes t2 while their link is down. With MLAG, some do. */
+  @Test
+  @ExpectedFailure(bug = "derived-host-routes", message = "links of the known paths")
+  void statesNoKnownRouteOverTheSwitchOfAHostLinkThatIsDown() {
+    LeafSpine fabric = new LeafSpine(EcmpHash.OPAQUE);
+    fabric.devices.add(new Device("t3", "tor", "", null, EcmpHash.OPAQUE, 3, SamplingMode.NONE, 0));
+    fabric.links.add(new Link("t3-s1", "t3", 11, "s1", 3, 100));
+    fabric.links.add(new Link("t3-s2", "t3", 12, "s2", 3, 100));
+    fabric.links.add(new Link("h2-t3", "h2", 2, "t3", 1, 25));
+    Topology topology = RandomFabric.buildTopology(fabric.devices, fabric.links);
+    ShortestPathRoutes routes = new ShortestPathRoutes(topology);
+
+    routes.setLinkState(topology.findLink("h2-t2"), false);
+
+    RoutingHistory history = new RoutingHistory();
+    history.apply(RouteBatch.of(routes.deriveUpdates(0), 0));
+    PathSet paths =
+        PathSet.findPaths(
+            history.getView(topology, 0, 0),
+            topology.findDevice("h1"),
+            IpAddress.parse("10.0.2.1"),
+            0);
+    if (!paths.obstacleBySwitch().containsValue(PathSet.Obstacle.UNKNOWN_ROUTE)) {
+      assertThat(
+              paths
+                  .shareByLink()
+                  .keySet()
+                  .intStream()
+                  .mapToObj(link -> topology.getLinkId(link >> 1)))
+          .as("links of the known paths")
+          .doesNotContain("t2-s1", "t2-s2");
+    }
   }
 
   /** A host that the true state cuts off has no true path, so any route to it is allowed. */

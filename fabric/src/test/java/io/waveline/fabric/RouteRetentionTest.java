@@ -3,12 +3,14 @@ package io.waveline.fabric;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.fabric.tracing.TraceStatus;
+import io.waveline.fabric.tracing.TracedPath;
 import io.waveline.fabric.tracing.Tracer;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +75,23 @@ final class RouteRetentionTest {
   @Test
   void lateRouteOfANewPrefixTakesEffect() {
     assertLateRouteTakesEffect(/* hourCount= */ 2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "discarded-withdrawals", message = "latest routes")
+  void lateRouteOfANewPrefixTakesEffectAfterWithdrawalsWereDiscarded() {
+    assertLateRouteTakesEffect(/* hourCount= */ 4);
+  }
+
+  @Test
+  void repeatAmongTheRetainedRequestsRestoresNoReplacedRoute() {
+    assertRepeatRestoresNoReplacedRoute(/* otherRequestCount= */ 99_998);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "discarded-requests", message = "trace after the repeat")
+  void repeatOfADiscardedRequestRestoresNoReplacedRoute() {
+    assertRepeatRestoresNoReplacedRoute(/* otherRequestCount= */ 99_999);
   }
 
   @Test
@@ -145,6 +164,30 @@ final class RouteRetentionTest {
     commitBatch(hourCount * 3_600_000L + 1_000, createUpdate(1, RACK_PREFIX, 12));
 
     assertLatestRoutes(createUpdate(0, RACK_PREFIX, 12));
+  }
+
+  private void assertRepeatRestoresNoReplacedRoute(int otherRequestCount) {
+    history = new LeafSpine(EcmpHash.MURMUR3).createHistory();
+    commitRequest(2_000, createUpdate(2_000, RACK_PREFIX, 11));
+    commitRequest(2_000, createUpdate(2_000, RACK_PREFIX, 12));
+    for (int index = 1; index <= otherRequestCount; index++) {
+      commitRequest(2_000 + index, createUpdate(2_000 + index, "10.9.0.0/16", 11));
+    }
+
+    commitRequest(2_000, createUpdate(2_000, RACK_PREFIX, 11));
+
+    commitBatch(200_000);
+    assertThat(
+            new Tracer(history.getView(topology, 200_000, 200_000))
+                .traceFlow(LeafSpine.createKey(1), 200_000, 200_000))
+        .extracting(TracedPath::status)
+        .as("trace after the repeat")
+        .isEqualTo(TraceStatus.AMBIGUOUS);
+  }
+
+  private void commitRequest(long watermarkMs, RouteUpdate update) {
+    history.apply(
+        RouteBatch.decode(RouteBatch.of(List.of(update), watermarkMs).encodeUnnumbered()));
   }
 
   private void commitWithdrawals(int hour) {
