@@ -6,6 +6,7 @@ import io.waveline.connectors.ClusterTopology;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.FlowMessage;
+import io.waveline.flow.LeaseToken;
 import io.waveline.flow.MessageFile;
 import io.waveline.flow.SflowAgents;
 import io.waveline.flow.admission.Admission;
@@ -13,6 +14,7 @@ import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.admission.AdmissionSink;
 import io.waveline.flow.admission.ProblemSummary;
 import io.waveline.flow.admission.Refusal;
+import io.waveline.protocol.Frame;
 import io.waveline.protocol.SkippedSpan;
 import io.waveline.protocol.client.ClusterClient;
 import java.io.IOException;
@@ -238,7 +240,12 @@ public final class TopicExport {
     return null;
   }
 
+  /**
+   * {@link SflowCopyFilter} has removed the copies, so the lease token is the capture time. It has
+   * no history, and is therefore valid only in an offline analysis.
+   */
   private void acceptDatagram(Datagram datagram) throws IOException {
+    datagram.leaseToken = LeaseToken.encode(Frame.NO_HISTORY, datagram.captureTimeUs / 1000);
     long previousWatermarkMs = admission.getWatermarkMs();
     admission.accept(datagram);
     if (admission.getWatermarkMs() > previousWatermarkMs) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * All others are refused. See docs/internals/message-format.md.
  */
 final class AgentLeases {
-  /** Outside a cluster, tokens are ignored. */
+  /** The history of an offline analysis, which ignores the tokens of every cluster. */
   static final long NO_HISTORY = 0;
 
   private static final int MAX_LEASE_COUNT = 16;
@@ -61,7 +61,7 @@ final class AgentLeases {
   /** Converts a message of the window that the history {@code historyId} is computing. */
   SflowDatagram readMessage(FlowMessage message, long historyId) {
     long token = message.getLeaseToken();
-    if (token == LeaseToken.NONE || historyId == NO_HISTORY) {
+    if (token == LeaseToken.NONE) {
       return SflowDatagram.of(message, SflowDatagram.NO_TOKEN);
     }
     if (LeaseToken.getHistoryTag(token) == (int) historyId) {

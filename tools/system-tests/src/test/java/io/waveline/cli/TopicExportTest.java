@@ -4,7 +4,6 @@ import static io.waveline.cli.Commands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.CodedOutputStream;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.MessageFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -133,7 +132,6 @@ class TopicExportTest {
 
   /** The agent sends 40 datagrams a second, and reboots at second 700. */
   @Test
-  @ExpectedFailure(bug = "inlets-3", message = "summary of analyze")
   void analyzesBothRunsOfARebootedSflowAgent() throws Exception {
     for (int index = 0; index < 40 * 720; index++) {
       int sequence = index % (40 * 700) + 1;
