@@ -17,6 +17,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,7 +79,12 @@ final class ActiveSession {
   void processRecords(Iterable<ConsumerRecord<byte[], byte[]>> records) {
     long maxTimeUs = 1000 * (System.currentTimeMillis() + settings.allowedClockOffsetMs());
     for (ConsumerRecord<byte[], byte[]> record : records) {
-      merger.addRecord(record.partition(), record.offset(), decodeRecord(record, maxTimeUs));
+      long appendUs =
+          record.timestampType() == TimestampType.LOG_APPEND_TIME
+              ? 1000 * record.timestamp()
+              : AppendClock.UNKNOWN;
+      merger.addRecord(
+          record.partition(), record.offset(), decodeRecord(record, maxTimeUs), appendUs);
     }
     boolean isProbeDue = getMonotonicMs() >= nextProbeMs;
     if (isProbeDue) {
@@ -91,7 +97,7 @@ final class ActiveSession {
       if (discardedCount > 0) {
         counts.add(Refusal.Reason.CLOCK_OFFSET.getLabel(), discardedCount, 0);
         LOGGER.warn(
-            "skipped {} records whose time_received is ahead of their export time or of the records after them",
+            "skipped {} records whose time_received is ahead of their export time, their append time or the records after them",
             discardedCount);
       }
       if (isProbeDue) {

@@ -46,8 +46,9 @@ final class PartitionBuffer {
   private long jumpedToUs = Long.MIN_VALUE;
 
   /**
-   * The latest time that is not of a fast clock: the records have reached it in steps of at most
-   * {@code toleranceUs}. An inlet that writes late holds back the progress, but not this time.
+   * The latest time that is not of a fast clock: the broker confirms it, or the records have
+   * reached it in steps of at most {@code toleranceUs}. An inlet that writes late holds back the
+   * progress, but not this time.
    */
   private long plausibleUs;
 
@@ -104,6 +105,11 @@ final class PartitionBuffer {
       minLaterTimesUs.headMap(Math.min(fullBlock.firstOffset, findReleasedOffset())).clear();
       openBlock = new Block();
     }
+  }
+
+  /** Records that the broker's clock has reached {@code timeUs} at the current offset. */
+  void confirmTimeUs(long timeUs) {
+    plausibleUs = Math.max(plausibleUs, timeUs);
   }
 
   /** Records that every record that was written before {@code timeUs} has been added. */

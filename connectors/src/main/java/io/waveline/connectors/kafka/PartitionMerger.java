@@ -20,6 +20,7 @@ final class PartitionMerger {
 
   private static final class Partition {
     final PartitionBuffer buffer;
+    final AppendClock appendClock;
 
     /** The monotonic time since which every probe has found it read to its end. */
     long emptySinceMs = Long.MAX_VALUE;
@@ -27,8 +28,9 @@ final class PartitionMerger {
     boolean isIdle;
     boolean hasNewRecords;
 
-    Partition(PartitionBuffer buffer) {
+    Partition(PartitionBuffer buffer, AppendClock appendClock) {
       this.buffer = buffer;
+      this.appendClock = appendClock;
     }
 
     void clearIdleness() {
@@ -65,20 +67,31 @@ final class PartitionMerger {
             partitions.put(
                 index,
                 new Partition(
-                    new PartitionBuffer(offset, releasedUs, maxBytes, 1000 * maxDelayMs))));
+                    new PartitionBuffer(offset, releasedUs, maxBytes, 1000 * maxDelayMs),
+                    new AppendClock(settings, releasedUs))));
+  }
+
+  /** Adds a record without an append time. */
+  void addRecord(int partitionIndex, long offset, @Nullable Datagram datagram) {
+    addRecord(partitionIndex, offset, datagram, AppendClock.UNKNOWN);
   }
 
   /**
    * {@code datagram} is null for a record that has been refused. No other partition waits for one
    * that has only refused and doubtful records.
    */
-  void addRecord(int partitionIndex, long offset, @Nullable Datagram datagram) {
+  void addRecord(int partitionIndex, long offset, @Nullable Datagram datagram, long appendUs) {
     Partition partition = getPartition(partitionIndex);
     if (datagram == null) {
       partition.buffer.skipRecord(offset);
       return;
     }
-    boolean isDoubtful = isDoubtful(datagram);
+    long captureUs = datagram.captureTimeUs;
+    partition.appendClock.addRecord(appendUs, captureUs);
+    if (partition.appendClock.isPunctual(captureUs)) {
+      partition.buffer.confirmTimeUs(captureUs);
+    }
+    boolean isDoubtful = isDoubtful(datagram) || partition.appendClock.isAhead(captureUs);
     partition.buffer.addDatagram(
         offset, datagram, isDoubtful, RawFlows.isTimeConfirmed(datagram, allowedLatenessMs));
     if (isDoubtful) {
@@ -103,6 +116,7 @@ final class PartitionMerger {
   /** See {@link PartitionBuffer#setReadUntilUs}. */
   void setReadUntilUs(int partitionIndex, long timeUs) {
     getPartition(partitionIndex).buffer.setReadUntilUs(timeUs);
+    getPartition(partitionIndex).appendClock.setReadUntilUs(timeUs);
   }
 
   /** Sets the cluster's history, for the lease tokens of the datagrams that are released. */
