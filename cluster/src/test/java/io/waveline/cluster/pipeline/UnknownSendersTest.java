@@ -3,6 +3,7 @@ package io.waveline.cluster.pipeline;
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.protocol.Frame.Outcome;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -61,6 +62,17 @@ final class UnknownSendersTest {
     }
 
     assertBothBacklogsCount(first, 1, 10_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "late-relay", message = "LATE")
+  void countsTheBacklogOfASenderThatStartedDuringAShortOutage() {
+    TestSender first = startLiveSender();
+    cluster.getMachine(0).pause();
+    cluster.simulation.runFor(12_000);
+    cluster.getMachine(0).resume();
+
+    assertBothBacklogsCount(first, 1, 3_000);
   }
 
   @Test
