@@ -289,6 +289,19 @@ class PartitionMergerTest {
     checkRelease(topic, expected, /* isContinued= */ true, 40_000, random, 0);
   }
 
+  @Test
+  @ExpectedFailure(bug = "inlet-gap", message = "lost datagrams with seed")
+  void punctualInletLosesNothingAfterARandomGapBesideALaggingInlet() {
+    for (int seed = 0; seed < 20; seed++) {
+      RandomBacklog backlog =
+          new RandomBacklog(seed, Set.of(RandomBacklog.Fault.GAP, RandomBacklog.Fault.LAG));
+
+      assertThat(backlog.countLostDatagrams(/* hasAppendTimes= */ false, 0, 3_000))
+          .as("lost datagrams with seed %d", seed)
+          .isZero();
+    }
+  }
+
   /** {@code exportTimeS} is 0 for a format without an export time. */
   private static Datagram createDatagram(int captureTimeS, int exportTimeS) {
     Datagram datagram = new Datagram();
