@@ -4,6 +4,7 @@ import static io.waveline.server.TestCluster.raise;
 import static io.waveline.server.TwoPodCluster.getStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.window.verdict.Details;
 import io.waveline.window.verdict.Findings;
 import java.nio.file.Path;
@@ -39,6 +40,22 @@ class PastMonitoringTest {
     assertThat(expected.at("/gaps/0/subjects").toString()).isEqualTo("[\"up0\"]");
     assertThat(getMonitoring("?time_ms=" + getStartMs(1))).isEqualTo(expected);
     assertThat(getMonitoring("?time_ms=" + getStartMs(0)).path("gaps")).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "states-13", message = "past gaps of the muted link")
+  void countsAMutedLinkJustAfterItsRename() throws Exception {
+    cluster.publishWindow(0, raise("up0"));
+    cluster.nodes.send("POST", "/api/v1/links/up0/supersede", "{\"comment\":\"bulk copy\"}");
+    cluster.nodes.putTopology(
+        TwoPodCluster.DEVICES, TwoPodCluster.LINKS.replace("up0,", "renamed,"), 0);
+    cluster.publishWindow(1);
+    assertThat(getMonitoring("").at("/gaps/0/subjects").toString()).isEqualTo("[\"renamed\"]");
+    cluster.publishWindow(2);
+
+    assertThat(getMonitoring("?time_ms=" + getStartMs(1)).path("gaps"))
+        .as("past gaps of the muted link")
+        .isNotEmpty();
   }
 
   @Test

@@ -130,6 +130,16 @@ class PathsApiTest {
   }
 
   @Test
+  void blamesNoCableForTheAlarmOfAnAddedOneThatTakesItsId() throws Exception {
+    cluster.sendRoutes(4);
+    cluster.publishWindow(0);
+    cluster.setLinks(TwoPodCluster.LINKS.replace("up1,agg0,2,spine,2", "up1,agg1,3,spine,5"));
+    cluster.publishWindow(1, raise("up1").withSymptom(Symptom.LOSS, getStartMs(0)));
+
+    assertThat(getConclusion(0)).startsWith("no_fault");
+  }
+
+  @Test
   void callsNoLinkHealthyThatItCannotJudge() throws Exception {
     cluster.sendRoutes(
         20,

@@ -112,8 +112,26 @@ final class AlarmLog {
     feed.apply(window, allChanges).forEach(event -> publishEvent(event, publishedMs));
   }
 
-  /** A former id keeps its mute until the detector ends its alarm, since the id may return. */
-  void renameMutes(Renames renames, long fromMs) {
+  /**
+   * Confirms the mutes of renamed links whose alarm the detector had before this window. It raises
+   * none if a rename was reverted before any window had it.
+   */
+  void confirmRenamedMutes(List<String> confirmedLinks, List<AlarmChange> changes) {
+    mutedAlarmByLink.replaceAll(
+        (link, muted) ->
+            muted.awaitsDetector()
+                    && confirmedLinks.contains(link)
+                    && changes.stream().noneMatch(change -> change.link().equals(link))
+                ? muted.confirmRename()
+                : muted);
+  }
+
+  /**
+   * A former id keeps its mute until the detector ends its alarm, since the id may return.
+   *
+   * @param replacesOtherMutes whether the mute of another cable that takes the id replaces it
+   */
+  void renameMutes(Renames renames, long fromMs, boolean replacesOtherMutes) {
     List<MutedAlarm> mutes = getMutedAlarms();
     mutedAlarmByLink
         .values()
@@ -123,7 +141,13 @@ final class AlarmLog {
                     && !renames.mapLink(muted.alarm().link()).equals(muted.alarm().link()));
     for (MutedAlarm muted : mutes) {
       String link = renames.mapLink(muted.alarm().link());
-      mutedAlarmByLink.putIfAbsent(link, muted.renameLink(link, fromMs));
+      MutedAlarm existing = mutedAlarmByLink.get(link);
+      if (existing == null
+          || (replacesOtherMutes
+              && !link.equals(muted.alarm().link())
+              && !Objects.equals(existing.alarm().offset(), muted.alarm().offset()))) {
+        mutedAlarmByLink.put(link, muted.renameLink(link, fromMs));
+      }
     }
   }
 

@@ -17,11 +17,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,9 @@ public final class ClusterState {
   private static final int MIN_VERSION_WITH_CONFIRMED_ALARMS = 8;
   private static final int MIN_VERSION_WITH_FEED_ASSIGNMENTS = 10;
   private static final int MIN_VERSION_WITH_FORMER_MUTES = 14;
+
+  /** From this log version on, renames include absent cables, and a mute replaces a former one. */
+  static final int MIN_VERSION_WITH_ABSENT_CABLES = 15;
 
   /** Up to this version, {@link Command.ActivateAnalysis} also activated the rules of the log. */
   private static final int MAX_VERSION_WITHOUT_LOG_ACTIVATION = 12;
@@ -652,12 +657,29 @@ public final class ClusterState {
     return getLogVersion() >= DrainLog.MIN_VERSION_WITH_RENAMES;
   }
 
+  /** Returns whether every member applies the renames of {@link Renames#withAbsentCables}. */
+  public boolean supportsAbsentCables() {
+    return getLogVersion() >= MIN_VERSION_WITH_ABSENT_CABLES;
+  }
+
+  /** Returns the ids by which maintenance, mutes and drains refer to present or absent cables. */
+  public Set<String> listReferencedLinkIds() {
+    return Stream.of(
+            maintenance.listPeriods().stream().flatMap(period -> Stream.ofNullable(period.link())),
+            getMutedAlarms().stream().map(muted -> muted.alarm().link()),
+            drains.listDrains(0).stream()
+                .flatMap(
+                    drain -> Stream.of(drain.target().link(), drain.target().formatAbsentId())))
+        .flatMap(ids -> ids)
+        .collect(Collectors.toSet());
+  }
+
   private void applyRenames() {
     long startMs = getNextWindowStartMs();
     maintenance.applyRenames(
         startMs,
         renames -> {
-          alarms.renameMutes(renames, startMs);
+          alarms.renameMutes(renames, startMs, supportsAbsentCables());
           drains.applyRenames(renames);
         });
   }
@@ -796,6 +818,9 @@ public final class ClusterState {
     totals = totals.add(line);
     if (line.status() != WindowLine.Status.COMPLETE) {
       extendMutes(startMs, commit.line().endMs());
+    }
+    if (supportsAbsentCables()) {
+      alarms.confirmRenamedMutes(line.findings().confirmedAlarms(), commit.alarmChanges());
     }
     alarms.expireRenamedMutes(line.endMs(), getLogVersion() >= MIN_VERSION_WITH_FORMER_MUTES);
     alarms.applyChanges(

@@ -2,6 +2,7 @@ package io.waveline.cluster.state;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.window.MaintenanceTarget;
 import io.waveline.window.MaintenanceTarget.Scope;
 import io.waveline.window.WindowMaintenance;
 import io.waveline.window.drain.Drain;
@@ -213,14 +214,16 @@ public final class DrainLog implements SnapshotPart {
     }
     Map<String, String> newLinkIds = renames.mapDrainedLinkIds();
     for (DrainProgress drain : drainById.values()) {
-      DrainTarget target = drain.getRequest().target();
+      DrainTarget target = renames.mapDevices(drain.getRequest().target());
+      String link = newLinkIds.getOrDefault(target.link(), target.link());
+      if (hasLogVersion(ClusterState.MIN_VERSION_WITH_ABSENT_CABLES)) {
+        link =
+            renames
+                .newNameByTarget()
+                .getOrDefault(new MaintenanceTarget(Scope.LINK, target.formatAbsentId()), link);
+      }
       drain.applyRenames(
-          new DrainTarget(
-              newLinkIds.getOrDefault(target.link(), target.link()),
-              renames.mapName(Scope.DEVICE, target.device()),
-              target.ifindex(),
-              renames.mapName(Scope.DEVICE, target.peer()),
-              target.regions().stream().map(name -> renames.mapName(Scope.REGION, name)).toList()),
+          new DrainTarget(link, target.device(), target.ifindex(), target.peer(), target.regions()),
           renames::mapLink);
     }
     DrainBudget renamedBudget = budget.applyRenames(renames);

@@ -7,6 +7,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.window.MaintenanceTarget;
 import io.waveline.window.MaintenanceTarget.Scope;
 import io.waveline.window.drain.DrainTarget;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -61,6 +62,51 @@ public record Renames(Map<MaintenanceTarget, String> newNameByTarget) {
           }
         });
     return new Renames(names);
+  }
+
+  /**
+   * Returns these renames of {@code change}, with those of the cables that leave or return. A cable
+   * that leaves while another takes its id is renamed to its {@link DrainTarget#formatAbsentId},
+   * and an added cable is renamed from that.
+   *
+   * @param referencedIds selects the added cables by either id, which bounds the size of the result
+   */
+  public Renames withAbsentCables(TopologyChange change, Set<String> referencedIds) {
+    Topology previous = change.previous();
+    Topology current = change.current();
+    Map<MaintenanceTarget, String> names = new LinkedHashMap<>(newNameByTarget);
+    BitSet remainingLinks = new BitSet();
+    for (int link = 0; link < previous.getLinkCount(); link++) {
+      int cable = change.mapCable(link);
+      int sameId = cable == Topology.NONE ? current.findLink(previous.getLinkId(link)) : cable;
+      if (cable == Topology.NONE && change.reassignsId(link)) {
+        names.put(
+            new MaintenanceTarget(Scope.LINK, previous.getLinkId(link)),
+            mapDevices(DrainTarget.of(previous, link)).formatAbsentId());
+      } else if (sameId != Topology.NONE) {
+        remainingLinks.set(sameId);
+      }
+    }
+    for (int link = remainingLinks.nextClearBit(0);
+        link < current.getLinkCount();
+        link = remainingLinks.nextClearBit(link + 1)) {
+      String id = current.getLinkId(link);
+      String absentId = DrainTarget.of(current, link).formatAbsentId();
+      if (referencedIds.contains(id) || referencedIds.contains(absentId)) {
+        names.put(new MaintenanceTarget(Scope.LINK, absentId), id);
+      }
+    }
+    return new Renames(names);
+  }
+
+  /** Returns {@code target} with the new names of its devices and regions. */
+  DrainTarget mapDevices(DrainTarget target) {
+    return new DrainTarget(
+        target.link(),
+        mapName(Scope.DEVICE, target.device()),
+        target.ifindex(),
+        mapName(Scope.DEVICE, target.peer()),
+        target.regions().stream().map(name -> mapName(Scope.REGION, name)).toList());
   }
 
   public boolean isEmpty() {

@@ -154,6 +154,36 @@ class RenamesTest {
     assertThat(state.getOpenAlarms()).hasSize(expectedAlarmCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"14, 1", "15, 0"})
+  void muteFollowsItsCableToTheIdOfAnotherMutedLink(int logVersion, int expectedAlarmCount) {
+    muteTwoLinks(logVersion);
+    renameLinks(2, "a", "c", "b", "a");
+    commitWindow(recover("a"));
+
+    commitWindow(raise("c"), raise("a"));
+
+    assertThat(state.getOpenAlarms()).hasSize(expectedAlarmCount);
+  }
+
+  @Test
+  void muteStaysConfirmedIfItsRenameIsReverted() {
+    muteTwoLinks(15);
+    renameLinks(2, "a", "c");
+    commitWindow();
+
+    renameLinks(3, "c", "a");
+
+    assertThat(state.getMutedAlarms()).hasSize(2).noneMatch(MutedAlarm::awaitsDetector);
+  }
+
+  private void muteTwoLinks(int logVersion) {
+    applyCommand(new Command.ActivateLog(logVersion));
+    commitWindow(raise("b"));
+    applyCommand(new Command.SupersedeAlarm("a", 1, "known", 1, 3_600_000, 1));
+    applyCommand(new Command.SupersedeAlarm("b", 1, "known", 1, 3_600_000, 1));
+  }
+
   @Test
   void grantsCountAMaintenanceThatBeginsAfterAScheduledRename() {
     startMaintenance(4, 6);

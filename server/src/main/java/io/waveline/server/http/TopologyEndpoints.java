@@ -18,6 +18,7 @@ import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.UnixTimes;
+import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
 import io.waveline.window.AnalysisSettings;
@@ -161,7 +162,7 @@ public final class TopologyEndpoints {
     Renames renames =
         previousHash.equals(topology.blobHash())
             ? Renames.NONE
-            : Renames.compareTopologies(loadTopology(previousHash), topology.topology());
+            : findRenames(loadTopology(previousHash), topology.topology());
     if (renames.isEmpty()) {
       return change;
     }
@@ -169,6 +170,15 @@ public final class TopologyEndpoints {
       throw createUpgradeError(renames);
     }
     return new Command.SetTopologyWithRenames(change, previousHash, renames);
+  }
+
+  private Renames findRenames(Topology previous, Topology current) {
+    Renames renames = Renames.compareTopologies(previous, current);
+    return node.query(analyzer -> analyzer.getState().supportsAbsentCables())
+        ? renames.withAbsentCables(
+            new TopologyChange(previous, current),
+            node.query(analyzer -> analyzer.getState().listReferencedLinkIds()))
+        : renames;
   }
 
   private static ConflictResponse createUpgradeError(Renames renames) {

@@ -3,12 +3,14 @@ package io.waveline.server.views;
 import io.waveline.cluster.state.ArchivePage.StoredTopology;
 import io.waveline.cluster.state.Renames;
 import io.waveline.common.ContentHash;
+import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
 import io.waveline.window.verdict.FeedEvent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Gives the links of events of other times the ids that their cables have in one topology. */
 final class EventLinks {
@@ -31,6 +33,9 @@ final class EventLinks {
 
   private Renames findRenames(StoredTopology version) {
     Topology source = node.loadTopology(version);
-    return source.equals(topology) ? Renames.NONE : Renames.compareTopologies(source, topology);
+    return source.equals(topology)
+        ? Renames.NONE
+        : Renames.compareTopologies(source, topology)
+            .withAbsentCables(new TopologyChange(source, topology), Set.of());
   }
 }

@@ -31,6 +31,11 @@ public record DrainTarget(
     return link + " (removed)";
   }
 
+  /** Returns what stands for the id of this cable while it is absent. It names only this cable. */
+  public String formatAbsentId() {
+    return markRemoved(device + ":" + ifindex + " to " + peer);
+  }
+
   /** Returns the cable's id in {@code topology}, and never that of another cable. */
   public String findLinkId(Topology topology) {
     int cable = findLink(topology);
