@@ -8,4 +8,4 @@
 
 **Fix.** A cable that the records did not show before its grant is in service again once it has an alarm or an advisory, and harms flows. Both seeds now pass on a running node.
 
-**Tests.** `DrainObserverTest.takesNoBlackholeTowardTheSwitchForADrain` covers the return with an alarm. No test covers the one with only an advisory.
+**Tests.** `DrainObserverTest.takesNoBlackholeTowardTheSwitchForADrain` covers the return with an alarm. `seesTheReturnOfABlackholeThatGetsOnlyAnAdvisory` covers the other, and fails if the return needs an alarm.

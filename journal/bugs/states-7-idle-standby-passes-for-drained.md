@@ -4,8 +4,12 @@
 
 **How it showed.** A healthy standby was `drained` 10 to 15 s after its grant, and stayed so after its return, also with port counters. One seed was run.
 
-**Cause.** By the code, `CableUse.observeService` ignores whether the port is up.
+**Cause.** A lack of records passed for a drain, although the cable had none before its grant either.
 
-**Fix.** Open. No fix has been tried.
+**Fix.** From log version 15 on, a drain notes whether any window has shown its link in service, or named it before the grant. Until then, a host's cable without records is `unknown`, so the drain stays `granted`.
 
-**Tests.** `DrainObserverTest.takesNoIdleStandbyForADrainedCable` is expected to fail. It has no port counters.
+**Cost.** The drain of a standby, or of a host's cable that was shut down before its request, stays `granted` until it is released. Following it by port counters was tried and undone: workers send the localizer no sample of a down port unless it is of a candidate or has errors.
+
+**Limit.** A standby that an advisory names at its request is treated like a blackhole, and passes for drained once it harms no flows. Drains from before log version 15 keep the former rule.
+
+**Tests.** `DrainObserverTest.takesNoIdleStandbyForADrainedCable` failed before the fix. `seesTheDrainOfAStandbyThatBecameActiveAfterItsGrant` covers the opposite error, and `DrainLogTest.tellsTheLocalizerWhetherTheLinkMayBeAStandby` the log version.

@@ -37,7 +37,10 @@ final class AlarmAnnotator {
         new ReservedLinks.LinkStates(
             link ->
                 routing.getTopology().isRedundantLink(link)
-                    && (cables.isIdle(link) || lifecycle.isOutOfService(link)),
+                    && (cables.isIdle(link) || lifecycle.isOutOfService(link))
+                    // A blackhole is without records too, but its bundle keeps sending on it.
+                    && !lifecycle.hasRecentlyHarmedFlows(
+                        link, DrainObserver.MIN_QUIET_WINDOW_COUNT),
             isNamed.or(observation::isUnobserved),
             isNamed,
             cables::findProof);

@@ -49,6 +49,12 @@ final class CableUse {
     return isUsed ? Service.IN_SERVICE : Service.UNKNOWN;
   }
 
+  /** Returns whether a redundant {@code link} with {@code flowCount} flows would not be idle. */
+  boolean exceedsIdleShare(int link, double flowCount) {
+    long maxCount = Math.max(findMaxCount(link, 0), findMaxCount(link, 1));
+    return flowCount > MAX_IDLE_SHARE * Math.max(MIN_ACTIVE_COUNT, (double) maxCount);
+  }
+
   /** Returns whether a redundant {@code link} is unused, and not a host's standby that is up. */
   boolean isIdle(int link) {
     return observeService(link) == Service.OUT_OF_SERVICE

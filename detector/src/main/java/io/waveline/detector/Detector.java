@@ -451,7 +451,13 @@ public final class Detector {
     Details details = reports.createDetails(diagnostics).withFindings(allFindings, slowHostLinks);
 
     DrainLoads loads =
-        new DrainLoads(observation, window.statistics, outsideLoad, recentLoads, isComplete);
+        new DrainLoads(
+            observation,
+            window.statistics,
+            outsideLoad,
+            recentLoads,
+            lifecycle.listImpairedLinks(),
+            isComplete);
     CableUse cables =
         new CableUse(observation, window.statistics, WorkingPorts.findUpLinks(switches.ports()));
     AlarmAnnotator annotator = new AlarmAnnotator(observation, loads, cables, lifecycle);

@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * The whole load of the links: that of the traced records, and the {@link PathlessLoad} of outside
@@ -51,12 +52,13 @@ final class DrainLoads {
   private final boolean isFabricExported;
   private final BitSet outsideHosts;
 
-  /** Adds the window to {@code recentLoads}. */
+  /** Adds the window to {@code recentLoads}. {@code impairedLinks} have an alarm or an advisory. */
   DrainLoads(
       Observation observation,
       CounterMap statistics,
       OutsideLoad outside,
       RecentLoads recentLoads,
+      IntStream impairedLinks,
       boolean isComplete) {
     this.recentLoads = recentLoads;
     transitSearch = new TransitSearch(observation.context().routing());
@@ -77,7 +79,11 @@ final class DrainLoads {
     isFabricExported = unseenHostCount <= MAX_UNSEEN_HOST_SHARE * topology.getHostCount();
     FabricLayout.of(topology).listSwitchesByTier().forEachOrdered(this::propagateUpward);
 
-    recentLoads.startWindow(topology, isComplete, link -> getTracedBytes(link) / BYTES_PER_GBPS);
+    recentLoads.startWindow(
+        topology,
+        isComplete,
+        findSuppressedLinks(impairedLinks),
+        link -> getTracedBytes(link) / BYTES_PER_GBPS);
     double[][] latestBytes = new double[2][];
     double[][] usualBytes = new double[2][];
     for (int direction = 0; direction < 2; direction++) {
@@ -109,6 +115,26 @@ final class DrainLoads {
     addBusyHosts();
     latestPathlessLoad = new PathlessLoad(routing, latestBytes[0], latestBytes[1]);
     usualPathlessLoad = new PathlessLoad(routing, usualBytes[0], usualBytes[1]);
+  }
+
+  /**
+   * A fault also suppresses the flows whose ACKs cross it. Their data takes the other links of its
+   * lower switch, or within a tier those of either end.
+   */
+  private BitSet findSuppressedLinks(IntStream impairedLinks) {
+    BitSet links = new BitSet();
+    impairedLinks
+        .filter(link -> !topology.isHostLink(link))
+        .flatMap(
+            link ->
+                PathlessLoad.isWithinTier(link, topology)
+                    ? IntStream.of(2 * link, 2 * link + 1)
+                    : IntStream.of(2 * link))
+        .map(topology::getSourceDevice)
+        .distinct()
+        .flatMap(topology::listLinks)
+        .forEach(links::set);
+    return links;
   }
 
   /**

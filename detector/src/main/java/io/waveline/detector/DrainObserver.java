@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Observes the open drains in a concluded window. It changes nothing of the detector's state. */
 final class DrainObserver {
   /** With the three windows of a drain's transition, these are the six that end an alarm. */
-  private static final int MIN_QUIET_WINDOW_COUNT = 4;
+  static final int MIN_QUIET_WINDOW_COUNT = 4;
 
   private final Observation observation;
   private final Topology topology;
@@ -256,15 +256,22 @@ final class DrainObserver {
     }
     Service service =
         lifecycle.isOutOfService(link) ? Service.OUT_OF_SERVICE : cables.observeService(link);
-    if (service == Service.IN_SERVICE
-        || !query.wasUnseenInService()
-        || query.isPending()
-        || !lifecycle.hasRecentlyHarmedFlows(link, MIN_QUIET_WINDOW_COUNT)) {
+    if (service == Service.IN_SERVICE || query.isPending()) {
       return service;
     }
     // A blackhole leaves a cable without records too, so only its harm shows that it is in use.
-    return query.state() != Drain.State.GRANTED || isFaultConfirmed(topology.getLinkId(link))
-        ? Service.IN_SERVICE
-        : Service.UNKNOWN;
+    if (query.wasUnseenInService()
+        && lifecycle.hasRecentlyHarmedFlows(link, MIN_QUIET_WINDOW_COUNT)) {
+      return query.state() != Drain.State.GRANTED || isFaultConfirmed(topology.getLinkId(link))
+          ? Service.IN_SERVICE
+          : Service.UNKNOWN;
+    }
+    if (query.mayBeStandby() && topology.isHostLink(link)) {
+      return Service.UNKNOWN;
+    }
+    // A host that refuses connections has blocked flows too, so they do not prove a return.
+    return cables.exceedsIdleShare(link, lifecycle.countBlockedFlows(link))
+        ? Service.UNKNOWN
+        : service;
   }
 }

@@ -1,6 +1,7 @@
 package io.waveline.detector;
 
 import io.waveline.common.BinaryReader;
+import io.waveline.detector.baseline.FabricRates;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
@@ -8,6 +9,7 @@ import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
@@ -15,10 +17,12 @@ import java.util.function.IntToDoubleFunction;
 /**
  * The traffic of racks and busy hosts in each window of the last two minutes, and the mean traffic
  * of the links between switches. A switch that exports in bursts shows little load in most windows.
- * The baselines discount its bursts as surges, and learn nothing from packet samples.
+ * The baselines discount its bursts as surges, and learn nothing from packet samples, so the links
+ * also have a long-term mean that keeps their load from before a fault.
  */
 final class RecentLoads {
-  private static final Section SECTION = new Section("recent_loads", 1);
+  private static final Section SECTION = new Section("recent_loads", 2);
+  private static final int FIRST_VERSION_WITH_LONG_TERM_MEANS = 2;
   private static final int MAX_WINDOW_COUNT = 24;
   private static final int MIN_SPAN_WINDOW_COUNT = MAX_WINDOW_COUNT / 2;
 
@@ -31,6 +35,12 @@ final class RecentLoads {
   /** By directed link, from the first between switches on: Gbit/s as float16. */
   private short[] linkMeans;
 
+  /** Like {@link #linkMeans}, but with the memory of a baseline. */
+  private short[] longTermMeans;
+
+  /** The windows in each of {@link #longTermMeans}, up to that memory. */
+  private short[] longTermAges;
+
   private int windowCount;
 
   /** A history that began without this section must see a whole export period first. */
@@ -38,6 +48,8 @@ final class RecentLoads {
 
   private RecentLoads(Topology topology) {
     linkMeans = new short[topology.getDirectedLinkCount() - getFirstLink(topology)];
+    longTermMeans = new short[linkMeans.length];
+    longTermAges = new short[linkMeans.length];
   }
 
   private static int getFirstLink(Topology topology) {
@@ -46,7 +58,8 @@ final class RecentLoads {
 
   static RecentLoads readFrom(Checkpoint checkpoint, WindowContext context) {
     RecentLoads loads = new RecentLoads(context.previousTopology());
-    if (checkpoint.readSection(SECTION, loads::readRates).isEmpty() && checkpoint.hasSections()) {
+    if (checkpoint.readAnyVersion(SECTION, loads::readRates).isEmpty()
+        && checkpoint.hasSections()) {
       loads.minWindowCount = MAX_WINDOW_COUNT;
     }
     if (context.hasNewTopology()) {
@@ -57,20 +70,30 @@ final class RecentLoads {
 
   private void changeTopology(TopologyChange change) {
     TopologyChange.replaceKeys(ratesByDevice, change::mapDevice);
-    short[] means = new RecentLoads(change.current()).linkMeans;
-    for (int index = 0; index < linkMeans.length; index++) {
-      int target = change.mapDirectedLink(getFirstLink(change.previous()) + index);
-      if (target >= getFirstLink(change.current())) {
-        means[target - getFirstLink(change.current())] = linkMeans[index];
-      }
-    }
-    linkMeans = means;
+    linkMeans = mapLinkValues(linkMeans, change);
+    longTermMeans = mapLinkValues(longTermMeans, change);
+    longTermAges = mapLinkValues(longTermAges, change);
   }
 
-  private RecentLoads readRates(BinaryReader reader) {
+  private static short[] mapLinkValues(short[] values, TopologyChange change) {
+    short[] mappedValues = new RecentLoads(change.current()).linkMeans;
+    for (int index = 0; index < values.length; index++) {
+      int target = change.mapDirectedLink(getFirstLink(change.previous()) + index);
+      if (target >= getFirstLink(change.current())) {
+        mappedValues[target - getFirstLink(change.current())] = values[index];
+      }
+    }
+    return mappedValues;
+  }
+
+  private RecentLoads readRates(BinaryReader reader, int version) {
     windowCount = reader.readVarInt();
     minWindowCount = reader.readVarInt();
     Codecs.readShorts(reader, linkMeans);
+    if (version >= FIRST_VERSION_WITH_LONG_TERM_MEANS) {
+      Codecs.readShorts(reader, longTermMeans);
+      Codecs.readShorts(reader, longTermAges);
+    }
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       Codecs.readShorts(reader, getRates(reader.readVarInt()));
     }
@@ -83,6 +106,8 @@ final class RecentLoads {
         writer -> {
           Codecs.writeShorts(
               writer.writeVarLong(windowCount).writeVarLong(minWindowCount), linkMeans);
+          Codecs.writeShorts(writer, longTermMeans);
+          Codecs.writeShorts(writer, longTermAges);
           writer.writeList(
               ratesByDevice.entrySet(),
               (entry, _) ->
@@ -93,8 +118,14 @@ final class RecentLoads {
   /**
    * Adds a window, in which every device has no traffic until {@link #raiseLatestGbps}. An
    * incomplete one may lack a burst, so there each device has its highest recent rate.
+   *
+   * @param suppressedLinks the links whose traffic a fault may suppress. Their long-term means stay
    */
-  void startWindow(Topology topology, boolean isComplete, IntToDoubleFunction getLinkGbps) {
+  void startWindow(
+      Topology topology,
+      boolean isComplete,
+      BitSet suppressedLinks,
+      IntToDoubleFunction getLinkGbps) {
     windowCount = Math.min(MAX_WINDOW_COUNT, windowCount + 1);
     for (int index = 0; index < linkMeans.length; index++) {
       double mean = Float.float16ToFloat(linkMeans[index]);
@@ -102,6 +133,9 @@ final class RecentLoads {
       double changeGbps = isComplete ? gbps - mean : Math.max(0, gbps - mean);
       linkMeans[index] =
           encodeRate(mean + changeGbps / Math.min(windowCount, MIN_SPAN_WINDOW_COUNT));
+      if (isComplete && !suppressedLinks.get((getFirstLink(topology) + index) >> 1)) {
+        updateLongTermMean(index, gbps);
+      }
     }
     short[] idleRates = new short[2 * MAX_WINDOW_COUNT];
     for (short[] rates : ratesByDevice.values()) {
@@ -115,6 +149,15 @@ final class RecentLoads {
     ratesByDevice.values().removeIf(rates -> Arrays.equals(rates, idleRates));
   }
 
+  /** The mean begins with the link's first traffic. */
+  private void updateLongTermMean(int index, double gbps) {
+    if (longTermAges[index] > 0 || gbps > 0) {
+      longTermAges[index] = (short) Math.min(FabricRates.MEMORY_WINDOWS, longTermAges[index] + 1);
+      double mean = Float.float16ToFloat(longTermMeans[index]);
+      longTermMeans[index] = encodeRate(mean + (gbps - mean) / longTermAges[index]);
+    }
+  }
+
   /** {@code direction} is 0 for what {@code device} sends, and 1 for what it receives. */
   void raiseLatestGbps(int device, int direction, double gbps) {
     short[] rates = getRates(device);
@@ -125,10 +168,13 @@ final class RecentLoads {
     return Float.floatToFloat16((float) Math.clamp(gbps, 0, 65_000));
   }
 
-  /** Returns 0 for a host's link. */
+  /** Returns the higher of the link's two means, or 0 for a host's link. */
   double getLinkMeanGbps(Topology topology, int directedLink) {
     int index = directedLink - getFirstLink(topology);
-    return index < 0 ? 0 : Float.float16ToFloat(linkMeans[index]);
+    return index < 0
+        ? 0
+        : Math.max(
+            Float.float16ToFloat(linkMeans[index]), Float.float16ToFloat(longTermMeans[index]));
   }
 
   boolean isKnown() {

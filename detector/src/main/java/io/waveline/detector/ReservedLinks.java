@@ -159,7 +159,7 @@ final class ReservedLinks {
         ? advice
         : findLostPath(link, lostLinks, unavailableLinks)
             .or(() -> findRemainingOverload(link, absentLinks, unavailableLinks))
-            .or(() -> findImpairedRemainder(link, absentLinks))
+            .or(() -> findImpairedRemainder(link, absentLinks, unavailableLinks))
             .or(() -> findUnseenSibling(link, unavailableLinks))
             .orElse(advice);
   }
@@ -193,12 +193,16 @@ final class ReservedLinks {
         .or(() -> findOverload(link, absentLinks, "The links that are no spare capacity"));
   }
 
-  /** A bundle keeps its traffic, so a healthy member must not leave it to impaired ones. */
-  private Optional<Advice> findImpairedRemainder(int link, BitSet absentLinks) {
+  /**
+   * A bundle keeps its traffic, so a healthy member must not leave it to impaired ones. In the
+   * worst case, those stay in service and all other {@code unavailableLinks} do not.
+   */
+  private Optional<Advice> findImpairedRemainder(
+      int link, BitSet absentLinks, BitSet unavailableLinks) {
     int[] siblings =
         Arrays.stream(topology.listRedundantLinks(link))
             .filter(cable -> cable != link && !absentLinks.get(cable))
-            .filter(cable -> !links.get(cable) || states.isNamed.test(cable))
+            .filter(cable -> !unavailableLinks.get(cable) || states.isNamed.test(cable))
             .toArray();
     return siblings.length > 0
             && !states.isNamed.test(link)

@@ -321,6 +321,22 @@ final class DrainObserverTest {
   }
 
   @Test
+  void seesTheReturnOfABlackholeThatGetsOnlyAnAdvisory() {
+    RedundantFabric fabric = new RedundantFabric(1);
+    Consumer<RedundantFabric.Flow> fault = RedundantFabric.blockLink("h7-1 up");
+    DrainProgress drain = requestAfterAlarm(fabric, fault, "h7-1");
+    fabric.runWindows(4, fault).downLinks.add("h7-1");
+    fabric.runWindows(30, RedundantFabric.HEALTHY).downLinks.clear();
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+
+    // Only a third of the flows toward the cable stall, which raises no alarm.
+    fabric.runWindows(14, fault.andThen(flow -> flow.isStalled &= flow.key.sourcePort() % 3 == 0));
+
+    assertThat(fabric.listAlarmChanges()).containsExactly("h7-1 raised", "h7-1 DRAINED");
+    assertThat(drain.getState()).isEqualTo(State.STILL_FAULTY);
+  }
+
+  @Test
   void takesNoBlackholeForADrainAlthoughMostWindowsHaveNoneOfItsFlows() {
     RedundantFabric fabric = new RedundantFabric(1);
     Consumer<RedundantFabric.Flow> fault = RedundantFabric.blockLink("h7-1 up");
@@ -335,7 +351,6 @@ final class DrainObserverTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "states-4", message = "state of a cable in service")
   void takesNoBlackholeThatBeginsAfterTheGrantForADrain() {
     RedundantFabric fabric = new RedundantFabric(1);
     Consumer<RedundantFabric.Flow> fault = RedundantFabric.delayLink("h7-1");
@@ -348,7 +363,6 @@ final class DrainObserverTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "states-7", message = "state of a standby")
   void takesNoIdleStandbyForADrainedCable() {
     RedundantFabric fabric = new RedundantFabric(2);
     fabric.activeCable = 0;
@@ -361,6 +375,84 @@ final class DrainObserverTest {
 
     assertThat(drain.toDrain().grantedMs()).as(drain.toDrain().detail()).isNotNull();
     assertThat(drain.getState()).as("state of a standby").isEqualTo(State.GRANTED);
+  }
+
+  @Test
+  void seesTheDrainOfAStandbyThatBecameActiveAfterItsGrant() {
+    RedundantFabric fabric = new RedundantFabric(2);
+    fabric.activeCable = 0;
+    fabric.workerCount = 2;
+    fabric.streamedWindows.stepListener = this::advanceDrains;
+    fabric.runWindows(HEALTHY_WINDOW_COUNT, RedundantFabric.HEALTHY);
+    DrainProgress drain = requestDrain(fabric.createTopology(), "h7-1");
+    fabric.runWindows(4, RedundantFabric.HEALTHY).activeCable = -1;
+    fabric.runWindows(2, RedundantFabric.HEALTHY).downLinks.add("h7-1");
+
+    fabric.runWindows(4, RedundantFabric.HEALTHY);
+
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void followsAHealthyCableThatBecomesABlackholeAfterTheGrant(int leavesPerRack) {
+    assertBlackholeAfterTheGrantIsNoDrain(leavesPerRack, 700);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "states-4", message = "state of a cable in service")
+  void takesNoNewBlackholeOfAQuietHostForADrain() {
+    assertBlackholeAfterTheGrantIsNoDrain(1, 250);
+  }
+
+  private void assertBlackholeAfterTheGrantIsNoDrain(int leavesPerRack, int flowCount) {
+    RedundantFabric fabric = new RedundantFabric(leavesPerRack);
+    fabric.flowsPerWindow = flowCount;
+    fabric.workerCount = 2;
+    fabric.streamedWindows.stepListener = this::advanceDrains;
+    fabric.runWindows(HEALTHY_WINDOW_COUNT, RedundantFabric.HEALTHY);
+    DrainProgress drain = requestDrain(fabric.createTopology(), "h7-1");
+    fabric.runWindows(4, RedundantFabric.HEALTHY);
+
+    for (int window = 0; window < 30; window++) {
+      fabric.runWindows(1, RedundantFabric.blockLink("h7-1 up"));
+      assertThat(drain.getState()).as("state of a cable in service").isEqualTo(State.GRANTED);
+    }
+
+    fabric.downLinks.add("h7-1");
+    fabric.runWindows(4, RedundantFabric.HEALTHY);
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "states-4", message = "state after the return")
+  void seesTheReturnOfASlowCableAsABlackhole() {
+    RedundantFabric fabric = new RedundantFabric(1);
+    Consumer<RedundantFabric.Flow> fault = RedundantFabric.delayLink("h7-1");
+    DrainProgress drain = requestAfterAlarm(fabric, fault, "h7-1");
+    fabric.runWindows(4, fault).downLinks.add("h7-1");
+    fabric.runWindows(16, RedundantFabric.HEALTHY).downLinks.clear();
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+
+    fabric.runWindows(20, RedundantFabric.blockLink("h7-1 up"));
+
+    assertThat(drain.getState()).as("state after the return").isEqualTo(State.STILL_FAULTY);
+  }
+
+  /** Connections to the host fail at its service, on whichever cable is in use. */
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void keepsACableDrainedWhileItsHostRefusesConnections(int leavesPerRack) {
+    RedundantFabric fabric = new RedundantFabric(leavesPerRack);
+    Consumer<RedundantFabric.Flow> fault = RedundantFabric.delayLink("h7-1");
+    DrainProgress drain = requestAfterAlarm(fabric, fault, "h7-1");
+    fabric.runWindows(4, fault).downLinks.add("h7-1");
+    fabric.runWindows(8, RedundantFabric.HEALTHY);
+
+    fabric.runWindows(
+        24, flow -> flow.isStalled = flow.destination == 7 && flow.key.sourcePort() % 2 == 0);
+
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
   }
 
   @Test
@@ -536,6 +628,7 @@ final class DrainObserverTest {
     drains.add(
         new DrainProgress(
             new DrainRequest(link, DrainTarget.of(topology, topology.findLink(link)), "test", 0)));
+    drains.getLast().presumeStandby();
     return drains.getLast();
   }
 

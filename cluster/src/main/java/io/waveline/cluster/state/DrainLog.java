@@ -42,6 +42,9 @@ public final class DrainLog implements SnapshotPart {
 
   private static final long BUDGET_PERIOD_MS = 3_600_000;
 
+  /** The log version from which a drain notes whether its link may be an idle standby. */
+  private static final int MIN_VERSION_WITH_STANDBYS = 15;
+
   /** The log version that added objections, later faults, timeouts and released grants. */
   private static final int MIN_VERSION_WITH_OBJECTIONS = 12;
 
@@ -181,6 +184,9 @@ public final class DrainLog implements SnapshotPart {
     Optional<String> refusal =
         findConflict(request).or(() -> findBudgetRefusal(request, request.timeMs()));
     DrainProgress drain = new DrainProgress(request);
+    if (hasLogVersion(MIN_VERSION_WITH_STANDBYS)) {
+      drain.presumeStandby();
+    }
     refusal.ifPresent(reason -> drain.changeState(State.REFUSED, reason));
     drainById.put(request.id(), drain);
     drain.markChanged(++lastOffset, request.timeMs());

@@ -200,6 +200,64 @@ final class DrainGrantPropertyTest {
             .map(trunk -> trunk.cables.getFirst()));
   }
 
+  /** The drain restores the traffic that the blackhole has suppressed on all uplinks of a rack. */
+  @ParameterizedTest
+  @EnumSource(names = {"FLOW", "PACKET"})
+  void noGrantOfABlackholeFillsItsReplacements(SamplingMode mode) {
+    fabric = new RandomFabric(createRandom(5), 0.76);
+    run = new DrainRun(fabric, createRandom(-5), mode);
+    run.updateRoutes();
+    run.runWindows(30);
+    run.blackhole = fabric.cables.get(28);
+
+    for (int windowCount : new int[] {8, 24, 100}) {
+      run.runWindows(windowCount);
+      assertHarmfulRequestsRefused(Stream.of(run.blackhole));
+    }
+  }
+
+  @Test
+  void grantsTheSafeDrainOfABlackholeUnderPacketSampling() {
+    fabric = new RandomFabric(createRandom(5), 0.5);
+    run = new DrainRun(fabric, createRandom(-5), SamplingMode.PACKET);
+    run.updateRoutes();
+    run.runWindows(30);
+    run.blackhole = fabric.cables.get(28);
+    run.runWindows(40);
+
+    Drain drain = run.requestDrain(run.blackhole);
+
+    assertThat(findHarm(run.blackhole, 0.8)).isEmpty();
+    assertThat(drain.state()).as(drain.detail()).isEqualTo(Drain.State.GRANTED);
+  }
+
+  /** Of a bundle's three members, the first is a blackhole and the second is in maintenance. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noGrantLeavesABundleOnlyItsBlackholeDuringAMaintenance(boolean isScheduled) {
+    startRun(4, 0.1, new RandomFabric.Cabling(3, false));
+    List<Cable> members =
+        fabric.racks.stream()
+            .flatMap(rack -> rack.trunks.stream())
+            .filter(trunk -> trunk.upper.tier > 1 && trunk.cables.size() == 3)
+            .findFirst()
+            .orElseThrow()
+            .cables;
+    run.runWindows(14);
+    run.blackhole = members.getFirst();
+    run.runWindows(12);
+    if (isScheduled) {
+      run.scheduleMaintenance(members.get(1).id());
+    } else {
+      run.startMaintenance(members.get(1).id(), null);
+    }
+
+    Drain drain = run.requestDrain(members.getLast());
+
+    assertThat(drain.state()).as(drain.detail()).isEqualTo(Drain.State.REFUSED);
+    assertThat(drain.detail()).contains("its impaired sibling " + run.blackhole.id());
+  }
+
   private void startRun(int seed, double maxUtilization, RandomFabric.Cabling cabling) {
     random = createRandom(seed);
     fabric = new RandomFabric(random, maxUtilization, cabling);

@@ -88,6 +88,27 @@ class DrainLogTest {
         .containsExactly(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, IN_SERVICE, false",
+    "true, UNKNOWN, true",
+    "true, OUT_OF_SERVICE, true",
+    "false, OUT_OF_SERVICE, false"
+  })
+  void tellsTheLocalizerWhetherTheLinkMayBeAStandby(
+      boolean isCurrentVersion, Service service, boolean expected) {
+    if (isCurrentVersion) {
+      activateCurrentVersion();
+    }
+    requestDrain("a", "west");
+
+    runWindows(1, service);
+
+    assertThat(state.getDrains().listQueries(windowMs))
+        .map(DrainQuery::mayBeStandby)
+        .containsExactly(expected);
+  }
+
   @Test
   void changesTheBudgetOnlyFromItsPresentRevision() {
     Command change = new Command.SetDrainBudget(0, new DrainBudget(9, Map.of()));

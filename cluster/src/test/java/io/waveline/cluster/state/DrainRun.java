@@ -43,10 +43,20 @@ final class DrainRun {
   private static final long START_MS = 1_800_000_000_000L;
   private static final int RECORDS_PER_SECOND = 300;
   private static final int PACKET_BYTES = 1500;
+  private static final int TCP_SYN = 0x02;
   private static final int FLOW_SAMPLING_INTERVAL = 16;
 
   /** The share of its bytes that a rack with bursts exports in them. */
   private static final double BURST_SHARE = 0.9;
+
+  /** The share of the records of blocked flows that remain, as connection attempts. */
+  private static final double ATTEMPT_SHARE = 0.1;
+
+  /**
+   * Drops the data and the ACKs of all its flows, and keeps its routes. Requires {@link
+   * #reportsMembers}.
+   */
+  Cable blackhole;
 
   /** The cables that carry nothing. Call {@link #updateRoutes} after a change. */
   final Set<Cable> downCables = new HashSet<>();
@@ -213,9 +223,20 @@ final class DrainRun {
       if (ingress != null && routesByHost.get(demand.destination()).containsKey(ingress.upper)) {
         boolean isDeferred =
             burstPeriods.containsKey(ingress.upper) && random.nextDouble() < BURST_SHARE;
+        FlowRecord record = createRecord(demand, ingress, timeMs);
+        if (blackhole != null && isBlocked(demand, ingress, record)) {
+          if (record.ingressIfindex == getBlackholeIfindex(ingress.upper)
+              || random.nextDouble() > ATTEMPT_SHARE) {
+            continue;
+          }
+          record.tcpFlags = TCP_SYN;
+          record.packets = 1;
+          record.octets = 60;
+          record.startUs = record.endUs;
+        }
         (isDeferred ? deferredRecords : recordsByRack)
             .computeIfAbsent(ingress.upper, _ -> new ArrayList<>())
-            .add(createRecord(demand, ingress, timeMs));
+            .add(record);
       }
     }
     List<byte[]> messages = new ArrayList<>();
@@ -247,15 +268,12 @@ final class DrainRun {
             1024 + random.nextInt(60_000),
             443,
             6);
-    List<Trunk> nextHops = routesByHost.get(demand.destination()).get(rack);
-    int hash = Ecmp.computeHash(EcmpHash.MURMUR3, rack.index, key);
     FlowRecord record = new FlowRecord().setAddresses(key.source(), key.destination());
     record.sourcePort = key.sourcePort();
     record.destinationPort = key.destinationPort();
     record.protocol = key.protocol();
     record.ingressIfindex = reportIfindex(rack, ingress);
-    record.egressIfindex =
-        reportIfindex(rack, nextHops.get(Ecmp.selectMember(hash, nextHops.size())));
+    record.egressIfindex = reportIfindex(rack, selectNextHop(rack, demand.destination(), key));
     record.timeResolutionUs = FlowRecord.MICROSECONDS;
     record.endUs = 1000 * (timeMs - random.nextInt(1000));
     record.startUs = record.endUs;
@@ -270,6 +288,43 @@ final class DrainRun {
       record.startUs -= (long) (20_000 * scale * Math.exp(0.3 * random.nextGaussian()));
     }
     return record;
+  }
+
+  private boolean isBlocked(Demand demand, Trunk ingress, FlowRecord record) {
+    FlowKey key =
+        new FlowKey(
+            getUsedAddress(demand.source()),
+            getUsedAddress(demand.destination()),
+            record.sourcePort,
+            record.destinationPort,
+            record.protocol);
+    List<Trunk> ackTrunks = RandomFabric.listWorkingTrunks(demand.destination(), downCables);
+    int ifindex = getBlackholeIfindex(ingress.upper);
+    return (ifindex >= 0
+            ? record.ingressIfindex == ifindex || record.egressIfindex == ifindex
+            : crossesBlackhole(ingress, demand.destination(), key))
+        || crossesBlackhole(
+            ackTrunks.get(random.nextInt(ackTrunks.size())), demand.source(), key.reverse());
+  }
+
+  /** Returns -1 if {@link #blackhole} does not end at {@code rack}. */
+  private int getBlackholeIfindex(Node rack) {
+    return rack.trunks.contains(blackhole.trunk()) ? blackhole.getIfindex(rack) : -1;
+  }
+
+  private boolean crossesBlackhole(Trunk ingress, Node destination, FlowKey key) {
+    Trunk trunk = ingress;
+    for (Node node = ingress.upper; trunk != blackhole.trunk() && node.tier > 0; ) {
+      trunk = selectNextHop(node, destination, key);
+      node = trunk.getPeer(node);
+    }
+    return trunk == blackhole.trunk() && random.nextInt(trunk.cables.size()) == 0;
+  }
+
+  private Trunk selectNextHop(Node node, Node destination, FlowKey key) {
+    List<Trunk> nextHops = routesByHost.get(destination).get(node);
+    int hash = Ecmp.computeHash(EcmpHash.MURMUR3, node.index, key);
+    return nextHops.get(Ecmp.selectMember(hash, nextHops.size()));
   }
 
   private IpAddress getUsedAddress(Node host) {

@@ -13,6 +13,7 @@ import io.waveline.detector.localization.Positions;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.ports.LinkPorts;
+import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.AdvisoryCause;
 import io.waveline.window.verdict.AdvisoryChange;
@@ -243,6 +244,27 @@ public final class Lifecycle {
   /** Returns whether {@code link} has an open alarm or advisory. */
   public boolean isImpaired(int link) {
     return watchlist.hasOpenAlarm(link) || advisedLinks.get(link);
+  }
+
+  /** Returns the links that have an open advisory, and the candidates that have an open alarm. */
+  public IntStream listImpairedLinks() {
+    return IntStream.concat(
+        advisedLinks.stream(),
+        evidenceByLink.keySet().stream().mapToInt(link -> link).filter(watchlist::hasOpenAlarm));
+  }
+
+  /**
+   * Returns the connections of this window that {@code link} kept from being established, or 0 if
+   * its port is down.
+   */
+  public double countBlockedFlows(int link) {
+    WindowEvidence evidence = evidenceByLink.get(link);
+    return evidence == null || watchlist.describePorts(link, topology).isDown()
+        ? 0
+        : evidence.members.stream()
+            .filter(member -> member.flow.record.getBand() == Severity.STALLED)
+            .mapToDouble(member -> member.responsibility * evidence.getScale(member))
+            .reduce(0, Double::sum);
   }
 
   /**

@@ -62,6 +62,9 @@ public final class DrainProgress {
   /** True if a window before the grant did not show the link in service. */
   private @Nullable Boolean wasUnseenInService;
 
+  /** True if {@link DrainQuery#mayBeStandby}. Absent before log version 15. */
+  private @Nullable Boolean mayBeStandby;
+
   @JsonCreator
   public DrainProgress(@JsonProperty("request") DrainRequest request) {
     this.request = request;
@@ -120,6 +123,11 @@ public final class DrainProgress {
     grantedMs = timeMs;
   }
 
+  /** Counts the link as a standby until a window shows its use. */
+  public void presumeStandby() {
+    mayBeStandby = true;
+  }
+
   /** Notes whether a window of a pending drain shows the link in service. */
   public void addPendingService(Service service) {
     if (service != Service.IN_SERVICE) {
@@ -133,6 +141,9 @@ public final class DrainProgress {
    */
   public State assessWindow(DrainObservation observation) {
     DrainObservation.Safety safety = Objects.requireNonNull(observation.safety());
+    if (observation.service() == Service.IN_SERVICE || observation.isNamed()) {
+      mayBeStandby = null;
+    }
     boolean isLastWindow = ++pendingWindowCount >= MAX_PENDING_WINDOW_COUNT;
     if (!safety.isSafe()) {
       return safety.isLoadKnown() || ++unknownLoadWindowCount >= MAX_PENDING_WINDOW_COUNT
@@ -159,6 +170,7 @@ public final class DrainProgress {
     Service service = observation.service();
     Service nextService = state == State.DRAINED ? Service.IN_SERVICE : Service.OUT_OF_SERVICE;
     transitionWindowCount = service == nextService ? transitionWindowCount + 1 : 0;
+    mayBeStandby = service == Service.IN_SERVICE ? null : mayBeStandby;
     boolean isExpired = !isGrantedAfter(observedMs - RESERVATION_MS);
     if (service == Service.NOT_IN_INVENTORY) {
       if (isExpired) {
@@ -223,7 +235,8 @@ public final class DrainProgress {
         state,
         grantWindowMs,
         ignoredLinks,
-        wasUnseenInService != null);
+        wasUnseenInService != null,
+        mayBeStandby != null);
   }
 
   public Drain toDrain() {
