@@ -27,6 +27,16 @@ final class Intake implements AdmissionSink {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Intake.class);
   private static final long PAUSE_MARGIN_MS = 3_000;
+
+  /** A shorter wait in the sockets is the usual one between two blocks. */
+  private static final long MIN_BACKLOG_US = 500_000;
+
+  /**
+   * The longest wait in the sockets that adds nothing to a datagram's lateness. It delays the
+   * watermark, so it is half of the 12 s by which the cluster lets a sender delay windows.
+   */
+  private static final long MAX_BACKLOG_US = 6_000_000;
+
   private static final long TEMPLATE_SAVE_INTERVAL_US = 1_000_000;
 
   /** With one more block, a chunk stays below half of a small region of the heap. */
@@ -50,6 +60,7 @@ final class Intake implements AdmissionSink {
   private long datagramCount;
   private boolean hasUnspooledBlock;
   private long lastBlockEndUs = Long.MAX_VALUE;
+  private long lastClockStepUs = Long.MIN_VALUE;
 
   /** The last period in which the sockets were not emptied, in capture time. */
   private long pauseStartMs;
@@ -91,6 +102,7 @@ final class Intake implements AdmissionSink {
       LOGGER.warn("following a step of the system clock by {} ms", clock.getErrorUs() / 1000);
       flushMessages();
       restartAdmission();
+      lastClockStepUs = block.getEndUs();
       clockOffsetUs = clock.getOffsetUs();
       if (clock.getErrorUs() < 0) {
         knownWindowEndMs = Frame.NO_TIME;
@@ -99,11 +111,12 @@ final class Intake implements AdmissionSink {
     }
     problems.advanceTo(block.getEndUs());
     recordBacklog(block);
+    long backlogStartUs = getBacklogStartUs(block) + clock.getOffsetUs();
     for (Datagram datagram = block.readNext(); datagram != null; datagram = block.readNext()) {
       datagram.captureTimeUs += clock.getOffsetUs();
-      admitDatagram(datagram, inventory);
+      admitDatagram(datagram, Math.min(datagram.captureTimeUs, backlogStartUs), inventory);
     }
-    admission.advanceTo(block.getEndUs() + clock.getOffsetUs());
+    admission.advanceTo(backlogStartUs);
     hasUnspooledBlock = true;
     if (messages.size() >= CHUNK_BYTES) {
       spoolMessages(spool::appendDeferred);
@@ -262,11 +275,22 @@ final class Intake implements AdmissionSink {
     }
   }
 
-  private void admitDatagram(Datagram datagram, Inventory inventory) {
+  /**
+   * Returns the monotonic time since which the datagrams of {@code block} and of the next block may
+   * have waited in the sockets, or the block's end if there is no backlog.
+   */
+  private long getBacklogStartUs(DatagramBlock block) {
+    long startUs = Math.max(block.getEarliestArrivalUs(), lastClockStepUs);
+    return startUs > block.getEndUs() - MIN_BACKLOG_US
+        ? block.getEndUs()
+        : Math.max(startUs, block.getEndUs() - MAX_BACKLOG_US);
+  }
+
+  private void admitDatagram(Datagram datagram, long earliestArrivalUs, Inventory inventory) {
     datagramCount++;
     SflowAgents.resolveExporter(datagram, inventory::isKnown);
     if (inventory.isKnown(datagram.sourceHigh, datagram.sourceLow)) {
-      admission.accept(datagram);
+      admission.accept(datagram, earliestArrivalUs);
     } else {
       counts.add(UNKNOWN_EXPORTER, 1, 0);
       problems.reportProblem(

@@ -172,6 +172,7 @@ final class UdpReceiver implements Closeable {
   /** Gives each socket one turn while {@code mayContinue}. Returns whether all are empty. */
   private synchronized boolean readSockets(BooleanSupplier mayContinue) {
     long token = latestToken;
+    long pollUs = getMonotonicUs();
     BitSet unread = UdpSocket.awaitReadable(sockets, 0);
     for (int turn = 0;
         turn < sockets.size() && storeBatch() && mayContinue.getAsBoolean();
@@ -185,7 +186,7 @@ final class UdpReceiver implements Closeable {
     boolean isDrained = unread.isEmpty() && batchIndex == batchSize;
     if (isDrained) {
       drainedToken = token;
-      lastDrainUs = nowUs;
+      lastDrainUs = pollUs;
     }
     if (nowUs >= blockDeadlineUs && queueBlock()) {
       blockDeadlineUs = getIntervalEndUs(nowUs);

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IntakeTest {
   private static final long START_US = 1_799_000_000_000_000L;
@@ -153,6 +154,41 @@ class IntakeTest {
     assertThat(intake.getClockErrorMs()).isZero();
   }
 
+  /** The sockets are emptied one after the other, in one block each. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 7, 9})
+  void countsTheDatagramsThatWaitedThroughItsPause(int pauseSeconds) {
+    Intake intake = createIntake(0, null);
+    ExportEncoder exporter = createExporter(SWITCH);
+    exportRecords(intake, exporter, 5, 0);
+    long pauseStartUs = monotonicUs;
+    block.setEarliestArrivalUs(pauseStartUs);
+    monotonicUs += 1_000_000L * pauseSeconds;
+    for (int socketIndex = 0; socketIndex < 3; socketIndex++) {
+      for (int second = 0; second < pauseSeconds; second++) {
+        exportRecord(exporter, START_US + pauseStartUs + 1_000_000L * second);
+      }
+      processBlock(intake, 0);
+    }
+    block.setEarliestArrivalUs(Long.MAX_VALUE);
+    exportRecords(intake, exporter, 1, 0);
+
+    assertThat(counts.getSnapshot()).isEmpty();
+    assertThat(recordCount).isEqualTo(6 + 3 * pauseSeconds);
+    assertThat(watermarkMs).isEqualTo((START_US + monotonicUs) / 1000 - 4_000);
+  }
+
+  @Test
+  void advancesItsWatermarkAlthoughItsSocketsAreNeverEmpty() {
+    Intake intake = createIntake(0, null);
+    block.setEarliestArrivalUs(monotonicUs);
+
+    exportRecords(intake, createExporter(SWITCH), 60, 0);
+
+    assertThat(recordCount).isEqualTo(60);
+    assertThat(watermarkMs).isGreaterThanOrEqualTo((START_US + monotonicUs) / 1000 - 10_000);
+  }
+
   @Test
   void blamesNoExporterForItsOwnPause() {
     Intake intake = createIntake(0, null);
@@ -261,21 +297,27 @@ class IntakeTest {
       Intake intake, ExportEncoder exporter, int secondCount, long clockErrorUs) {
     for (int second = 0; second < secondCount; second++) {
       monotonicUs += 1_000_000;
-      FlowRecord record = new FlowRecord().setAddresses(SWITCH, SWITCH);
-      record.startUs = START_US;
-      record.endUs = START_US;
-      exporter.addRecord(record, START_US + monotonicUs);
-      exporter.flush(START_US + monotonicUs);
-      block.seal(monotonicUs);
-      intake.processBlock(
-          block,
-          START_US + clockErrorUs,
-          new Inventory(INVENTORY, exporters, Frame.Exporters.NONE));
-      intake.flushMessages();
+      exportRecord(exporter, START_US + monotonicUs);
+      processBlock(intake, clockErrorUs);
     }
     for (SpoolChunk chunk = spool.poll(); chunk != null; chunk = spool.poll()) {
       watermarkMs = Math.max(watermarkMs, chunk.getWatermarkMs());
       chunk.forEachMessage(message -> recordCount += message.getRecordCount());
     }
+  }
+
+  private static void exportRecord(ExportEncoder exporter, long exportTimeUs) {
+    FlowRecord record = new FlowRecord().setAddresses(SWITCH, SWITCH);
+    record.startUs = START_US;
+    record.endUs = START_US;
+    exporter.addRecord(record, exportTimeUs);
+    exporter.flush(exportTimeUs);
+  }
+
+  private void processBlock(Intake intake, long clockErrorUs) {
+    block.seal(monotonicUs);
+    intake.processBlock(
+        block, START_US + clockErrorUs, new Inventory(INVENTORY, exporters, Frame.Exporters.NONE));
+    intake.flushMessages();
   }
 }

@@ -74,11 +74,19 @@ public final class Admission implements DatagramAdmitter {
 
   @Override
   public void accept(Datagram datagram) {
-    advanceTo(datagram.captureTimeUs);
+    accept(datagram, datagram.captureTimeUs);
+  }
+
+  /**
+   * Admits a datagram that arrived between {@code earliestArrivalUs} and its capture time. Its
+   * lateness and the watermark follow {@code earliestArrivalUs}.
+   */
+  public void accept(Datagram datagram, long earliestArrivalUs) {
+    advanceTo(earliestArrivalUs);
     long revision = decoder.getSessions().getRevision();
     try {
       FlowMessage message = decoder.decode(datagram);
-      Refusal refusal = checkTimes(message, datagram.captureTimeUs);
+      Refusal refusal = checkTimes(message, datagram.captureTimeUs, earliestArrivalUs);
       if (refusal != null) {
         sink.onRefusal(refusal);
       } else if (message.getUndecodedBytes() > 0) {
@@ -141,13 +149,14 @@ public final class Admission implements DatagramAdmitter {
     return (int) hash & (PARTITION_COUNT - 1);
   }
 
-  private @Nullable Refusal checkTimes(FlowMessage message, long captureTimeUs) {
+  private @Nullable Refusal checkTimes(
+      FlowMessage message, long captureTimeUs, long earliestArrivalUs) {
     if (settings == null) {
       return null;
     }
     long captureTimeMs = captureTimeUs / 1000;
     long offsetMs = message.getExportTimeMs() - captureTimeMs;
-    long delayUs = captureTimeUs - (message.getExportTimeMs() / 1000 + 1) * 1_000_000;
+    long delayUs = earliestArrivalUs - (message.getExportTimeMs() / 1000 + 1) * 1_000_000;
     Reason reason = Reason.LATE;
     String detail;
     if (offsetMs > settings.allowedClockOffsetMs()) {
