@@ -3,12 +3,16 @@ package io.waveline.cluster.pipeline;
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.Windows;
 import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.protocol.Frame.Outcome;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two senders with backlogs find a cluster that does not know the second, one after the other. */
@@ -97,6 +101,60 @@ final class UnknownSendersTest {
     cluster.simulation.getMachine("first").resume();
 
     assertBothBacklogsCount(first, 1, 10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "3, true", "3, false"})
+  void countsTheBacklogOfASenderThatStartedDuringASecondOutage(
+      int nodeCount, boolean areNodesPaused) {
+    PipelineCluster failing = new PipelineCluster(nodeCount);
+    TestSender first = failing.startSender("first", 0, 1);
+    first.sender.setLiveWatermarkSource(() -> getWindowStartMs(1));
+    first.sendWindows(0, 1);
+    failing.waitUntil(first::isResolved);
+    var machines =
+        areNodesPaused
+            ? IntStream.range(0, nodeCount).mapToObj(failing::getMachine).toList()
+            : List.of(failing.simulation.getMachine("first"));
+    machines.forEach(machine -> machine.pause());
+    failing.simulation.runFor(25_000);
+    machines.forEach(machine -> machine.resume());
+    failing.simulation.runFor(10_000);
+    int outageWindow = (int) (failing.simulation.getNowMs() / Windows.LENGTH_MS);
+    first.sendWindows(1, outageWindow);
+    machines.forEach(machine -> machine.pause());
+    failing.simulation.runFor(33_000);
+    machines.forEach(machine -> machine.resume());
+
+    first.sendWindows(outageWindow, outageWindow + 5);
+    failing.simulation.runFor(10_000);
+    TestSender second = failing.startSender("second", 1, TestFabric.RACK_COUNT);
+    second.sendWindows(outageWindow, outageWindow + 5);
+    failing.waitUntil(() -> first.isResolved() && second.isResolved());
+
+    assertThat(first.getOutcomeCounts()).containsOnlyKeys(Outcome.ACKED);
+    assertThat(second.getOutcomeCounts()).containsOnlyKeys(Outcome.ACKED);
+  }
+
+  @Test
+  void publishesCurrentWindowsAlthoughOutagesInterruptEveryWait() {
+    TestSender sender = startLiveSender();
+    int endWindow = 1;
+    for (int round = 0; round < 6; round++) {
+      cluster.getMachine(0).pause();
+      cluster.simulation.runFor(21_000);
+      cluster.getMachine(0).resume();
+      int startWindow = endWindow;
+      endWindow = (int) (cluster.simulation.getNowMs() / Windows.LENGTH_MS);
+      sender.sendWindows(startWindow, endWindow);
+      cluster.simulation.runFor(8_000);
+
+      if (round % 2 == 1) {
+        assertThat(cluster.getAnalyzer(0).getState().getNextWindowStartMs())
+            .as("end of the published windows after round %d", round)
+            .isGreaterThanOrEqualTo(getWindowStartMs(startWindow - 1));
+      }
+    }
   }
 
   @Test

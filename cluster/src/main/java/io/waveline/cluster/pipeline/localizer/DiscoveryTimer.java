@@ -4,6 +4,8 @@ import io.waveline.cluster.pipeline.protocol.SenderDelay;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.FeedOffsets;
+import io.waveline.common.Windows;
+import io.waveline.protocol.Frame;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -23,7 +25,10 @@ final class DiscoveryTimer {
   private static final long MIN_OUTAGE_MS = 20_000;
 
   /** Carries the timer to the next attempt. Real senders have hexadecimal ids. */
-  static final String DELAY_ID = "discovery";
+  private static final String DELAY_ID = "discovery";
+
+  /** Carries {@link #repeatRemainingMs}, {@link #repeatFromMs} and {@link #lastContactMs}. */
+  private static final String REPEAT_ID = "discovery-repeat";
 
   /** The senders whose presence makes windows wait. */
   enum Trigger {
@@ -48,6 +53,14 @@ final class DiscoveryTimer {
    */
   private long lastReachableMs;
 
+  /** Like {@link #lastReachableMs}, but it also advances during a wait. */
+  private long lastContactMs;
+
+  /** After an outage has interrupted a wait, the windows that end after this time repeat it. */
+  private long repeatFromMs;
+
+  private long repeatRemainingMs;
+
   DiscoveryTimer(Trigger trigger, List<SenderDelay> delays) {
     this(trigger, delays, () -> 0, 0);
   }
@@ -61,8 +74,16 @@ final class DiscoveryTimer {
       if (delay.senderId().equals(DELAY_ID)) {
         elapsedMs = delay.usedGraceMs();
         lastReachableMs = Math.max(lastPublishedMs, delay.highestWatermarkMs());
+      } else if (delay.senderId().equals(REPEAT_ID)) {
+        repeatRemainingMs = Math.min(TIMEOUT_MS, delay.usedGraceMs());
+        repeatFromMs = delay.stallMs();
+        lastContactMs = delay.highestWatermarkMs();
       }
     }
+    // The report of an earlier release, or one from outside a wait, has no time of the last
+    // contact.
+    lastContactMs = lastContactMs == 0 ? clock.getAsLong() : lastContactMs;
+    repeatInterruptedWait();
     if (historyTrigger == Trigger.NONE) {
       elapsedMs = elapsedMs < TIMEOUT_MS ? elapsedMs : 0;
       trigger = elapsedMs > 0 ? Trigger.LIVE_INPUT : Trigger.NONE;
@@ -99,6 +120,23 @@ final class DiscoveryTimer {
       trigger = trigger == Trigger.NONE ? Trigger.LIVE_INPUT : trigger;
       // An unfinished wait continues, so that repeated outages cannot extend it forever.
       elapsedMs = elapsedMs < TIMEOUT_MS ? elapsedMs : 0;
+      if (elapsedMs == 0) {
+        repeatRemainingMs = 0;
+      }
+      repeatInterruptedWait();
+    }
+  }
+
+  /** A sender that started during the outage has no records of the windows before it. */
+  private void repeatInterruptedWait() {
+    if (elapsedMs > 0
+        && elapsedMs < TIMEOUT_MS
+        && clock.getAsLong() - lastContactMs >= MIN_OUTAGE_MS) {
+      if (repeatRemainingMs == 0) {
+        // Its first export times can precede its start, and a sender's silence is detected late.
+        repeatFromMs = Math.max(0, lastContactMs - Windows.LENGTH_MS);
+      }
+      repeatRemainingMs = TIMEOUT_MS;
     }
   }
 
@@ -108,6 +146,10 @@ final class DiscoveryTimer {
    */
   void advanceTime(long durationMs, boolean hasInput) {
     outageMs = 0;
+    lastContactMs = clock.getAsLong();
+    if (hasInput) {
+      repeatRemainingMs = Math.max(0, repeatRemainingMs - durationMs);
+    }
     if (trigger != Trigger.NONE && hasInput) {
       elapsedMs = Math.min(TIMEOUT_MS, elapsedMs + durationMs);
     }
@@ -116,14 +158,31 @@ final class DiscoveryTimer {
     }
   }
 
-  boolean isRunning(boolean hasLiveInput) {
+  private boolean isRunning(boolean hasLiveInput) {
     return elapsedMs < TIMEOUT_MS
         && (trigger == Trigger.ANY_INPUT || (trigger == Trigger.LIVE_INPUT && hasLiveInput));
   }
 
+  /** Returns the latest end of a window that need not wait for unknown senders. */
+  long getLimitMs(boolean hasLiveInput) {
+    if (isRunning(hasLiveInput)) {
+      return Frame.NO_TIME;
+    }
+    return repeatRemainingMs > 0 && hasLiveInput ? repeatFromMs : Long.MAX_VALUE;
+  }
+
+  static boolean isTimerDelay(SenderDelay delay) {
+    return delay.senderId().equals(DELAY_ID) || delay.senderId().equals(REPEAT_ID);
+  }
+
   Stream<SenderDelay> listDelays() {
-    return elapsedMs == 0 && lastReachableMs == 0
-        ? Stream.empty()
-        : Stream.of(new SenderDelay(DELAY_ID, elapsedMs, 0, lastReachableMs));
+    if (elapsedMs == 0 && lastReachableMs == 0) {
+      return Stream.empty();
+    }
+    SenderDelay delay = new SenderDelay(DELAY_ID, elapsedMs, 0, lastReachableMs);
+    return repeatRemainingMs > 0 || (elapsedMs > 0 && elapsedMs < TIMEOUT_MS)
+        ? Stream.of(
+            delay, new SenderDelay(REPEAT_ID, repeatRemainingMs, repeatFromMs, lastContactMs))
+        : Stream.of(delay);
   }
 }

@@ -155,7 +155,7 @@ public final class SenderTracker {
     }
     Set<String> registeredIds = Set.copyOf(senders.keySet());
     for (SenderDelay delay : senderDelays) {
-      if (delay.senderId().equals(DiscoveryTimer.DELAY_ID)) {
+      if (DiscoveryTimer.isTimerDelay(delay)) {
         continue;
       }
       Sender sender = senders.computeIfAbsent(delay.senderId(), _ -> new Sender());
@@ -279,7 +279,7 @@ public final class SenderTracker {
             Math.min(lowestActiveMs, sender.drained ? Long.MAX_VALUE : sender.watermarkMs);
       }
     }
-    return awaitsUnknownSenders() ? NO_TIME : Math.min(highestMs, lowestActiveMs);
+    return Math.min(discovery.getLimitMs(hasLiveInput()), Math.min(highestMs, lowestActiveMs));
   }
 
   /**
@@ -287,11 +287,8 @@ public final class SenderTracker {
    * skipped, or {@code NO_TIME}.
    */
   long findSkippableMs() {
-    if (awaitsUnknownSenders()) {
-      return NO_TIME;
-    }
     long highestLiveMs = NO_TIME;
-    long lowestMs = Long.MAX_VALUE;
+    long lowestMs = discovery.getLimitMs(hasLiveInput());
     for (Sender sender : senders.values()) {
       if (sender.isRegistered()) {
         highestLiveMs = Math.max(highestLiveMs, sender.liveWatermarkMs);
@@ -301,9 +298,12 @@ public final class SenderTracker {
     return Math.min(highestLiveMs, lowestMs);
   }
 
-  private boolean awaitsUnknownSenders() {
-    return discovery.isRunning(
-        senders.values().stream().anyMatch(sender -> sender.liveWatermarkMs != NO_TIME));
+  private boolean awaitsUnknownSenders(long endMs) {
+    return discovery.getLimitMs(hasLiveInput()) < endMs;
+  }
+
+  private boolean hasLiveInput() {
+    return senders.values().stream().anyMatch(sender -> sender.liveWatermarkMs != NO_TIME);
   }
 
   boolean hasSilentSender() {
@@ -370,7 +370,7 @@ public final class SenderTracker {
       // The next attempt needs a whole extension to detect whether the routes have stopped.
       senders.values().forEach(sender -> sender.extensionMs = 0);
     }
-    if (frontierMs < endMs || awaitsUnknownSenders()) {
+    if (frontierMs < endMs || awaitsUnknownSenders(endMs)) {
       return;
     }
     windowStallMs = (endMs == stalledEndMs ? windowStallMs : 0) + elapsedMs;
@@ -387,7 +387,7 @@ public final class SenderTracker {
 
   /** Stops waiting for the senders that hold back {@code endMs} and have run out of time. */
   void expireSenders(long endMs) {
-    if (awaitsUnknownSenders()) {
+    if (awaitsUnknownSenders(endMs)) {
       return;
     }
     senders.forEach(
