@@ -10,6 +10,7 @@ import io.waveline.window.verdict.Findings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,7 +79,14 @@ class PastMonitoringTest {
     }
   }
 
+  /** Repeats a request that a slow machine answers before it has loaded the verdict. */
   private JsonNode getMonitoring(String query) throws Exception {
-    return cluster.getLines("monitoring" + query).getFirst();
+    AtomicReference<JsonNode> answer = new AtomicReference<>();
+    TestCluster.waitUntil(
+        () -> {
+          answer.set(cluster.getLines("monitoring" + query).getFirst());
+          return !answer.get().at("/gaps/0/cause").asString("").equals("verdict_unavailable");
+        });
+    return answer.get();
   }
 }
