@@ -177,15 +177,19 @@ final class ActivityModel {
   /** Learns and confirms the timers of all {@code sources}. It must precede every prediction. */
   static void observeFlushes(List<PeerGroup.Peer> sources, long windowSecond) {
     List<FlushTimer> timers = new ArrayList<>();
+    List<FlushTimer> lossyTimers = new ArrayList<>();
     for (PeerGroup.Peer source : sources) {
       ActivityModel model = source.model();
       model.timer.observeWindow(
           source.observation(), windowSecond, model.idleSeconds > 0 || model.isIdle());
+      if (model.mayHaveLossyTimer()) {
+        lossyTimers.add(model.timer);
+      }
       if (model.hasLargeFlushes()) {
         timers.add(model.timer);
       }
     }
-    FlushTimer.confirmAll(timers);
+    FlushTimer.confirmAll(timers, lossyTimers);
   }
 
   private boolean hasLargeFlushes() {
@@ -194,14 +198,31 @@ final class ActivityModel {
 
   /** Returns the most seconds between two consecutive flushes, or 0 if it has no timer. */
   int getMaxFlushIntervalSeconds() {
-    if (isIdle() || recordsPerActiveSecond < MIN_TIMED_RECORDS_PER_SECOND) {
+    if (isIdle()) {
+      return 0;
+    }
+    if (timer.hasLongPauses() && (timer.hasInterval() || mayHaveLossyTimer())) {
+      return timer.getMaxIntervalSeconds() + 1;
+    }
+    if (recordsPerActiveSecond < MIN_TIMED_RECORDS_PER_SECOND) {
       return 0;
     }
     if (hasPaused) {
-      return getIntervalSeconds() + 1;
+      // A source that is active in every phase has shown no pause between flushes.
+      return getIntervalSeconds() > 1 ? getIntervalSeconds() + 1 : 0;
     }
     // No pause is learned while each one has a gap.
     return sampledPhaseCount <= MAX_FLUSH_SECONDS ? CYCLE_SECONDS + 1 : 0;
+  }
+
+  /** After a window that began without a gap, pauses that all have one are outages. */
+  private boolean mayHaveLossyTimer() {
+    return timer.hasOnlyLossyIntervals() && !hasWholeWindow;
+  }
+
+  /** Returns whether every pause has had a gap, and the timers of its peers explain the pauses. */
+  boolean hasLossyTimer() {
+    return timer.hasOnlyLossyIntervals() && timer.replacesPhases();
   }
 
   boolean hasMissedFlush() {
@@ -393,6 +414,14 @@ final class ActivityModel {
 
   /** Returns the part of an outage's sequence gap that lies in the window in which it ended. */
   double estimateOutageRecords(ExporterObservation observation, long windowSecond) {
+    double records = forecastOutageRecords(observation, windowSecond);
+    // The windows that followed a missed flush have counted its records.
+    return observation.flushGapRecords > 0 && !observation.hasMissedFlush
+        ? Math.max(records, observation.flushGapRecords)
+        : records;
+  }
+
+  private double forecastOutageRecords(ExporterObservation observation, long windowSecond) {
     if (observation.outageRecords == 0 || observation.messageCount == 0) {
       return 0;
     }
@@ -594,7 +623,8 @@ final class ActivityModel {
 
   /**
    * Version 1 has one source for each address, and its volumes can be infinite or NaN. Version 2
-   * has no {@link #unrecordedSeconds}, and version 3 no {@link #timer}.
+   * has no {@link #unrecordedSeconds}, and version 3 no {@link #timer}. The timer of version 4 has
+   * only intervals without a gap.
    */
   static ActivityModel readFrom(BinaryReader reader, int version) {
     ActivityModel model =
@@ -630,7 +660,7 @@ final class ActivityModel {
     }
     model.unrecordedSeconds = version > 2 ? reader.readVarLong() : 0;
     if (version > 3) {
-      model.timer.readState(reader);
+      model.timer.readState(reader, version);
     }
     return model;
   }

@@ -106,6 +106,9 @@ final class ExporterObservation {
   /** Records lost in outages that began in earlier windows and ended in this one. */
   double outageRecords;
 
+  /** The part of {@link #outageRecords} that lies between two consecutive flushes. */
+  double flushGapRecords;
+
   /** Records that the streams with such an outage delivered after it. */
   long resumedRecordCount;
 

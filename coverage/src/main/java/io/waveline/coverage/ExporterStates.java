@@ -23,9 +23,9 @@ final class ExporterStates {
   /**
    * It has the sequence numbers that must not be counted again, so a new version must migrate it.
    */
-  private static final Section STREAMS = new Section("streams", 8);
+  private static final Section STREAMS = new Section("streams", 9);
 
-  private static final Section ACTIVITY = new Section("exporter_activity", 4);
+  private static final Section ACTIVITY = new Section("exporter_activity", 5);
   private static final Section RACKS = new Section("rack_traffic", 3);
 
   /** The usual size of an exporter in each section, rounded up. */

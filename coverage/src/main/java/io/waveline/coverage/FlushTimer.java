@@ -41,12 +41,26 @@ final class FlushTimer {
   private float meanIntervalSeconds;
   private float meanDurationSeconds;
 
+  /**
+   * Whether each of those intervals had a sequence gap. Recurring outages of a continuous source
+   * deliver the same messages, so such intervals alone predict no pause.
+   */
+  private boolean hasOnlyLossyIntervals;
+
+  /**
+   * Whether the intervals were reset because their range grew to 3 or 4 s, as with 2 s of jitter.
+   */
+  private boolean hasExceededRange;
+
   // Of the present window.
   private boolean isConfirmed;
   private boolean hasContinued;
 
   /** The share of all timers whose intervals have differed. */
   private double jitterShare;
+
+  /** The longest interval if any timer of its period {@link #hasWideJitter}, or 0. */
+  private int peerDeadlineSeconds;
 
   /**
    * Learns the flushes of the window at {@code windowSecond}.
@@ -61,7 +75,10 @@ final class FlushTimer {
         continue;
       }
       if (second == 0 ? followsPause : !observation.isActive(second - 1)) {
-        if (startSecond > 0 && !observation.hasGapBefore(second)) {
+        boolean hasGap = observation.hasGapBefore(second);
+        if (startSecond > 0 && !(hasGap && hasInterval())) {
+          intervalCount = hasGap == hasOnlyLossyIntervals ? intervalCount : 0;
+          hasOnlyLossyIntervals = hasGap;
           addInterval(windowSecond + second - startSecond);
         }
         startSecond = windowSecond + second;
@@ -80,7 +97,11 @@ final class FlushTimer {
     }
     minIntervalSeconds = Math.min(minIntervalSeconds, (int) seconds);
     maxIntervalSeconds = Math.max(maxIntervalSeconds, (int) seconds);
-    if (!hasInterval() || maxIntervalSeconds - minIntervalSeconds > MAX_INTERVAL_RANGE_SECONDS) {
+    if (intervalCount == 0
+        || maxIntervalSeconds - minIntervalSeconds > MAX_INTERVAL_RANGE_SECONDS) {
+      hasExceededRange =
+          hasLongPauses()
+              && maxIntervalSeconds - minIntervalSeconds <= 2 * MAX_INTERVAL_RANGE_SECONDS;
       intervalCount = 0;
       minIntervalSeconds = (int) seconds;
       maxIntervalSeconds = (int) seconds;
@@ -93,8 +114,13 @@ final class FlushTimer {
     meanDurationSeconds += (durationSeconds - meanDurationSeconds) / intervalCount;
   }
 
-  /** Decides which of {@code timers}, those of the sources that pause, predict this window. */
-  static void confirmAll(List<FlushTimer> timers) {
+  /**
+   * Decides which timers predict this window.
+   *
+   * @param timers those of the sources that pause
+   * @param lossyTimers those with {@link #hasOnlyLossyIntervals}, which need the common interval
+   */
+  static void confirmAll(List<FlushTimer> timers, List<FlushTimer> lossyTimers) {
     List<FlushTimer> measured = timers.stream().filter(FlushTimer::hasInterval).toList();
     double medianSeconds =
         HiddenLoss.findMedian(measured.stream().mapToDouble(timer -> timer.meanIntervalSeconds));
@@ -103,16 +129,48 @@ final class FlushTimer {
         agreeingCount >= Math.max(MIN_AGREEING_COUNT, MIN_AGREEING_SHARE * measured.size())
             && 2 * agreeingCount > timers.size();
     long jitterCount = measured.stream().filter(FlushTimer::hasJitter).count();
+    int periodSeconds = (int) Math.round(medianSeconds);
+    // Each timer rarely has an extreme interval, so one such interval applies to all of that
+    // period.
+    int peerDeadlineSeconds =
+        periodSeconds > 2 * MAX_INTERVAL_RANGE_SECONDS
+                && measured.stream().anyMatch(timer -> timer.hasWideJitter(periodSeconds))
+            ? periodSeconds + MAX_INTERVAL_RANGE_SECONDS
+            : 0;
     for (FlushTimer timer : measured) {
+      timer.peerDeadlineSeconds =
+          !timer.isSteady() && timer.hasLongPauses() && timer.fitsPeriod(medianSeconds)
+              ? peerDeadlineSeconds
+              : 0;
       timer.jitterShare = (double) jitterCount / measured.size();
       timer.isConfirmed =
           timer.intervalCount >= MIN_INTERVAL_COUNT
               || (isCommon && timer.fitsPeriod(medianSeconds));
     }
+    for (FlushTimer timer : lossyTimers) {
+      timer.jitterShare = (double) jitterCount / Math.max(1, measured.size());
+      timer.peerDeadlineSeconds = peerDeadlineSeconds;
+      timer.isConfirmed = isCommon && timer.fitsPeriod(medianSeconds);
+    }
   }
 
   private boolean hasJitter() {
     return minIntervalSeconds < maxIntervalSeconds;
+  }
+
+  private boolean isSteady() {
+    return !hasJitter() && intervalCount >= MIN_INTERVAL_COUNT;
+  }
+
+  /** Returns whether its intervals have differed from {@code periodSeconds} by over 1 s. */
+  private boolean hasWideJitter(int periodSeconds) {
+    if (hasExceededRange && intervalCount < MAX_INTERVAL_COUNT && !isSteady()) {
+      return Math.abs(meanIntervalSeconds - periodSeconds) <= MAX_INTERVAL_RANGE_SECONDS;
+    }
+    return hasJitter()
+        && hasLongPauses()
+        && Math.abs(meanIntervalSeconds - periodSeconds) < MAX_INTERVAL_RANGE_SECONDS
+        && Math.max(maxIntervalSeconds - periodSeconds, periodSeconds - minIntervalSeconds) > 1;
   }
 
   private boolean fitsPeriod(double seconds) {
@@ -124,14 +182,31 @@ final class FlushTimer {
     return hasContinued;
   }
 
+  /** Returns whether it has measured an interval without a gap. */
   boolean hasInterval() {
-    return intervalCount > 0;
+    return intervalCount > 0 && !hasOnlyLossyIntervals;
+  }
+
+  /** Returns whether its pauses are at least as long as its flushes. */
+  boolean hasLongPauses() {
+    return intervalCount > 0 && 2 * meanDurationSeconds <= meanIntervalSeconds;
+  }
+
+  boolean hasOnlyLossyIntervals() {
+    return intervalCount > 0 && hasOnlyLossyIntervals;
+  }
+
+  int getMaxIntervalSeconds() {
+    return maxIntervalSeconds;
   }
 
   /** Returns whether it is confirmed, and the phases of the 10 s cycle cannot predict it. */
   boolean replacesPhases() {
     return isConfirmed
-        && (minIntervalSeconds < maxIntervalSeconds || CYCLE_SECONDS % maxIntervalSeconds != 0);
+        && (hasOnlyLossyIntervals
+            || peerDeadlineSeconds > 0
+            || minIntervalSeconds < maxIntervalSeconds
+            || CYCLE_SECONDS % maxIntervalSeconds != 0);
   }
 
   /** Returns the share of {@code epochSecond} that the predicted flushes take. */
@@ -159,6 +234,7 @@ final class FlushTimer {
         minIntervalSeconds == maxIntervalSeconds
             ? maxIntervalSeconds
             : Math.max(maxIntervalSeconds, Math.round(meanIntervalSeconds) + 1);
+    deadlineSeconds = Math.max(deadlineSeconds, peerDeadlineSeconds);
     long elapsedSeconds = epochSecond - startSecond;
     return isConfirmed
         && elapsedSeconds > 0
@@ -181,26 +257,30 @@ final class FlushTimer {
     if (startSecond > 0) {
       writer.writeByte(durationSeconds).writeByte(intervalCount);
     }
-    if (hasInterval()) {
+    if (intervalCount > 0) {
       writer
           .writeByte(minIntervalSeconds)
           .writeByte(maxIntervalSeconds)
           .writeFloat(meanIntervalSeconds)
-          .writeFloat(meanDurationSeconds);
+          .writeFloat(meanDurationSeconds)
+          .writeBoolean(hasOnlyLossyIntervals)
+          .writeBoolean(hasExceededRange);
     }
   }
 
-  void readState(BinaryReader reader) {
+  void readState(BinaryReader reader, int version) {
     startSecond = reader.readVarLong();
     if (startSecond > 0) {
       durationSeconds = reader.readByte();
       intervalCount = reader.readByte();
     }
-    if (hasInterval()) {
+    if (intervalCount > 0) {
       minIntervalSeconds = reader.readByte();
       maxIntervalSeconds = reader.readByte();
       meanIntervalSeconds = reader.readFloat();
       meanDurationSeconds = reader.readFloat();
+      hasOnlyLossyIntervals = version > 4 && reader.readBoolean();
+      hasExceededRange = version > 4 && reader.readBoolean();
     }
   }
 }

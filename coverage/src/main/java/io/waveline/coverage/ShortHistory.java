@@ -52,7 +52,7 @@ final class ShortHistory {
   }
 
   double estimateRecords(ActivityModel model, ExporterObservation observation, long windowSecond) {
-    if (model.hasWholeCycle()) {
+    if (model.hasWholeCycle() || model.hasLossyTimer()) {
       return 0;
     }
     boolean isContinuous =

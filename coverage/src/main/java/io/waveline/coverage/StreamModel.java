@@ -90,6 +90,9 @@ final class StreamModel {
   /** Export second of the last message, relative to the present window's start. */
   private int lastSecond;
 
+  /** Whether the latest pause across a window's start had a gap after a partly filled message. */
+  private boolean hasLostFlushStart;
+
   /** Mean sequence increment per second, or 0 before the first message. */
   private float unitsPerSecond;
 
@@ -312,10 +315,14 @@ final class StreamModel {
     observation.hasGaplessStart |= gaps.gaplessCount() > 0 && representsSource;
     observation.leadingGapRecords += (double) gaps.leadingUnits() * recordsPerUnit;
     double missingUnits = (double) gaps.innerUnits();
+    boolean separatesFlushes =
+        attributeGapToFlush(tally, gaps.leadingUnits(), firstSecond - lastSecond, observation);
     if (firstSecond - lastSecond > 1
         && gaps.leadingUnits() > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage) {
       observation.addOutage(
           (double) gaps.leadingUnits() * recordsPerUnit, tally.recordCount, firstSecond);
+      observation.flushGapRecords +=
+          separatesFlushes ? (double) gaps.leadingUnits() * recordsPerUnit : 0;
     } else {
       missingUnits += (double) gaps.leadingUnits();
     }
@@ -388,12 +395,8 @@ final class StreamModel {
         observation.leadingGapRecords += lastSecond < 0 ? gap * recordsPerUnit : 0;
         observation.hasLongGap |= gap > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage;
         double earlierMissingUnits = missingUnits;
-        // A gap between consecutive flushes is the start of this one or the end of the last one.
-        // That end stands for this flush's own, which no number shows yet.
         boolean separatesFlushes =
-            elapsedSeconds > 1
-                && elapsedSeconds <= observation.maxFlushIntervalSeconds
-                && !hasStoppedLosingEnds(tally);
+            lastSecond < 0 && attributeGapToFlush(tally, gap, elapsedSeconds, observation);
         double shareInWindow =
             lastSecond >= 0 || separatesFlushes
                 ? 1
@@ -404,6 +407,7 @@ final class StreamModel {
           missingUnits += gap * shareInWindow;
         } else if (lastSecond < 0) {
           observation.addOutage(gap * recordsPerUnit, tally.recordCount, run.firstSecond());
+          observation.flushGapRecords += separatesFlushes ? gap * recordsPerUnit : 0;
         } else {
           missingUnits += gap * shareInWindow;
         }
@@ -426,10 +430,24 @@ final class StreamModel {
   }
 
   /**
-   * Returns whether the last flush ended with a full message, and that of {@code tally} does not.
+   * Returns whether the leading {@code gap} counts wholly in this window, and updates {@link
+   * #hasLostFlushStart}. No earlier window has counted a gap between consecutive flushes, whatever
+   * its size. It is the start of this flush, or the end of the last one, which stands for this
+   * flush's own end until a number shows that.
    */
-  private boolean hasStoppedLosingEnds(StreamTally tally) {
-    return lastSize >= tally.sizes.maxSize && tally.runs.getLast().lastSize() < tally.sizes.maxSize;
+  private boolean attributeGapToFlush(
+      StreamTally tally, long gap, int elapsedSeconds, ExporterObservation observation) {
+    if (elapsedSeconds <= 1 || elapsedSeconds > observation.maxFlushIntervalSeconds) {
+      return false;
+    }
+    boolean followsFullMessage = lastSize >= tally.sizes.maxSize;
+    // A flush that lacks only its start can end with a full message by chance.
+    boolean hasStoppedLosingEnds =
+        followsFullMessage
+            && !hasLostFlushStart
+            && tally.runs.getLast().lastSize() < tally.sizes.maxSize;
+    hasLostFlushStart = gap > 0 && !followsFullMessage;
+    return !hasStoppedLosingEnds;
   }
 
   private boolean isIrregular() {
@@ -610,13 +628,14 @@ final class StreamModel {
     largeMessages.writeTo(writer);
     biflowSteps.writeTo(writer);
     writer.writeByte(recentPairCount).writeFloat(meanMessageSize).writeByte(sizedMessageCount);
+    writer.writeBoolean(hasLostFlushStart);
   }
 
   /**
    * Version 1 has the next sequence number and no rule, version 2 has no source, version 3 has one
    * counter, and version 4 has counters without ids, which are learned again. Version 5 has no rate
    * of loss and no steps, and version 6 no sizes, biflow steps and pair count. Version 7 has no
-   * mean size.
+   * mean size, and version 8 no {@link #hasLostFlushStart}.
    */
   static StreamModel readFrom(BinaryReader reader, int version) {
     StreamModel model = new StreamModel(StreamKey.readFrom(reader));
@@ -661,6 +680,7 @@ final class StreamModel {
       model.meanMessageSize = reader.readFloat();
       model.sizedMessageCount = reader.readByte();
     }
+    model.hasLostFlushStart = version > 8 && reader.readBoolean();
     return model;
   }
 }

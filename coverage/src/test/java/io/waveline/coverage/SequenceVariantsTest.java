@@ -260,6 +260,28 @@ class SequenceVariantsTest {
     }
   }
 
+  /** From window 20 on, each flush loses the first 30 of the 50 messages of both its counters. */
+  @Test
+  void countsTheLostStartOfFlushesWithACounterForEachTemplate() {
+    while (windowIndex < 30) {
+      int firstPosition = windowIndex < 20 ? 0 : 30;
+      for (int exporter = 0; exporter < EXPORTER_COUNT; exporter++) {
+        StreamTally tally = getTally(exporter, 0, SequenceUnit.DATAGRAMS);
+        for (int template = 0; template < 2; template++) {
+          for (int position = firstPosition; position < 50; position++) {
+            int sequence = 100_000 * template + 50 * windowIndex + position;
+            tally.addMessage(sequence, 1, 2, 20, 0);
+            tally.addToCounter(256 + template, sequence, 1, 2);
+          }
+        }
+      }
+
+      assertThat(advanceWindow(FABRIC).coverage())
+          .as("window %d", windowIndex - 1)
+          .isCloseTo(1 - firstPosition / 50.0, within(0.05));
+    }
+  }
+
   private List<ExportGenerator.Result> runTemplateCounters(
       int templateCount, double share, int messagesPerSecond, double lossRate) {
     List<ExportGenerator.Result> results = new ArrayList<>();

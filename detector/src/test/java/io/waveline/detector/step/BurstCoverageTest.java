@@ -60,11 +60,16 @@ class BurstCoverageTest {
       Stream.<List<byte[]>>generate(ArrayList::new).limit(WINDOW_COUNT).toList();
   private final long[] emittedCounts = new long[WINDOW_COUNT];
 
+  private int firstCheckedWindow = FIRST_CHECKED_WINDOW;
+
   /** The mean records in a flush. */
   private int flushSize = 500;
 
   /** The time from the first datagram of a flush to its last one. */
   private int flushDurationMs;
+
+  /** The most records in the last datagram of a flush that loses a part. */
+  private int maxLastSize = RECORDS_PER_DATAGRAM - 1;
 
   // Of the exporters with bursts, and of the paths that drop their full datagrams.
   private Format burstFormat = Format.SFLOW;
@@ -154,6 +159,23 @@ class BurstCoverageTest {
     statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 300, 0, 200, 50_000, 916);
   }
 
+  /** Each flush is up to 2 s late. The first three cycles show that jitter. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 4, 10, 12})
+  void windowsAreCompleteIfTimersHaveTwoSecondsOfJitter(long seed)
+      throws MalformedDatagramException {
+    firstCheckedWindow = 6;
+    statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 2_000, 0, 400, DURATION_MS, seed);
+  }
+
+  /** A flush that is due in a window's last 2 s passes for a late one. */
+  @Test
+  @ExpectedFailure(bug = "flush-jitter", message = "10: 0.9")
+  void countsAMissedFlushThatCouldBeTwoSecondsLate() throws MalformedDatagramException {
+    firstCheckedWindow = 6;
+    statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 2_000, 0, 400, 50_000, 1);
+  }
+
   /** Three racks lose one half of every flush from {@code onsetMs} on. */
   @ParameterizedTest
   @CsvSource({
@@ -166,19 +188,49 @@ class BurstCoverageTest {
   void countsTheHalfThatEachFlushLoses(
       Format format, int intervalMs, boolean losesStart, int onsetMs, long seed)
       throws MalformedDatagramException {
+    countsThePartThatEachFlushLoses(format, intervalMs, 10, 5, losesStart, 3, onsetMs, seed);
+  }
+
+  /** {@code impairedCount} racks lose {@code lostCount} datagrams of every flush. */
+  @ParameterizedTest
+  @CsvSource({
+    "IPFIX, 5000, 47, 28, true, 3, 20000, 1",
+    "IPFIX, 5000, 47, 28, false, 3, 0, 2",
+    "IPFIX, 10000, 40, 20, true, 16, 20000, 1",
+    "NETFLOW9, 7000, 40, 32, true, 16, 30000, 3",
+    "IPFIX, 7000, 10, 5, true, 5, 50000, 1",
+    "IPFIX, 10100, 10, 8, true, 3, 30000, 3",
+    "IPFIX, 7000, 10, 8, true, 3, 0, 5",
+    "IPFIX, 3000, 10, 8, true, 3, 0, 1"
+  })
+  void countsThePartThatEachFlushLoses(
+      Format format,
+      int intervalMs,
+      int datagramCount,
+      int lostCount,
+      boolean losesStart,
+      int impairedCount,
+      int onsetMs,
+      long seed)
+      throws MalformedDatagramException {
     Random random = new Random(new Random(seed).nextLong());
     for (int index = 0; index < EXPORTER_COUNT; index++) {
       WireExporter exporter = new WireExporter(format, index, 1, BOOT_MS, random);
       int phaseMs = random.nextInt(intervalMs);
       exportDatagram(exporter, index, phaseMs, 0, false);
       for (int offsetMs = phaseMs; offsetMs < DURATION_MS; offsetMs += intervalMs) {
-        for (int position = 0; position < 10; position++) {
-          boolean isLost = index < 3 && offsetMs >= onsetMs && (position < 5) == losesStart;
+        for (int position = 0; position < datagramCount; position++) {
+          boolean isLost =
+              index < impairedCount
+                  && offsetMs >= onsetMs
+                  && (losesStart ? position < lostCount : position >= datagramCount - lostCount);
           exportDatagram(
               exporter,
               index,
-              offsetMs,
-              position < 9 ? RECORDS_PER_DATAGRAM : random.nextInt(1, 28),
+              Math.min(DURATION_MS - 1, offsetMs + flushDurationMs * position / datagramCount),
+              position < datagramCount - 1
+                  ? RECORDS_PER_DATAGRAM
+                  : random.nextInt(1, maxLastSize + 1),
               isLost);
         }
       }
@@ -187,9 +239,24 @@ class BurstCoverageTest {
     assertStatusIsRight();
   }
 
-  /** A rack's pause is never learned, because each one has a gap. */
+  /** Each flush lasts 1.5 s, and the lost end of a rack's flush lies in the next window. */
   @Test
-  @ExpectedFailure(bug = "windows-4", message = "[\"3: 0.7")
+  @ExpectedFailure(bug = "large-flush-gaps", message = "13: 1.0, true 0.90")
+  void countsTheLostEndOfAFlushThatSpansTwoWindows() throws MalformedDatagramException {
+    firstCheckedWindow = 6;
+    flushDurationMs = 1_500;
+    countsThePartThatEachFlushLoses(Format.IPFIX, 10_000, 40, 32, false, 3, 20_000, 3);
+  }
+
+  /** Such a flush resembles one that has lost its end. */
+  @Test
+  void countsTheLostStartAfterAFlushThatEndsWithAFullMessage() throws MalformedDatagramException {
+    maxLastSize = RECORDS_PER_DATAGRAM;
+    countsThePartThatEachFlushLoses(Format.IPFIX, 5_000, 40, 32, true, 2, 20_000, 4);
+  }
+
+  /** Each pause of a rack has a gap, so only the timers of its peers explain it. */
+  @Test
   void windowsBetweenFlushesThatHaveAlwaysLostAHalfAreComplete() throws MalformedDatagramException {
     countsTheHalfThatEachFlushLoses(Format.IPFIX, 10_000, true, 0, 3);
   }
@@ -461,7 +528,7 @@ class BurstCoverageTest {
       checkpoint = result.checkpoint();
       WindowLine line = result.verdict().window();
       double truth = (double) line.recordCount() / emittedCounts[window];
-      if (window >= FIRST_CHECKED_WINDOW
+      if (window >= firstCheckedWindow
           && (line.status() == WindowLine.Status.COMPLETE ? truth < 0.93 : truth > 0.97)) {
         wrongWindows.add("%d: %s, true %.3f".formatted(window, line.coverage(), truth));
       }
