@@ -441,6 +441,15 @@ public final class Detector {
     Inference inference =
         Inference.runStages(
             state.watchlist(), lifecycle, policy, observation, window.query, summary);
+    if (observation.coverage().isComplete()) {
+      state
+          .idleCables()
+          .addWindow(
+              context.topology(),
+              window.statistics,
+              WorkingPorts.findUpLinks(switches.ports()),
+              link -> state.watchlist().describePorts(link, context.topology()).isDown());
+    }
     // It reads the open alarms, so it must not overlap the inference.
     Diagnostics diagnostics = createDiagnostics(true, window);
     inference.freezer().clearHostBaselines();

@@ -44,6 +44,7 @@ record DetectorState(
     ReferenceBaselines references,
     RemovedBaselines removed,
     StoppedLinks stopped,
+    IdleCables idleCables,
     HostAttachments attachments,
     LinkRotation rotation) {
 
@@ -66,6 +67,7 @@ record DetectorState(
   private static final Section REMOVED = new Section("removed_baselines", 1);
   private static final Section ROTATION = new Section("link_rotation", 1);
   private static final Section STOPPED = new Section("stopped_links", 3);
+  private static final Section IDLE_CABLES = new Section("idle_cables", 1);
 
   /** A new version must migrate it, or the open advisories would never be superseded. */
   private static final Section ADVISORIES = new Section("advisories", 2);
@@ -119,6 +121,7 @@ record DetectorState(
             checkpoint
                 .readAnyVersion(STOPPED, StoppedLinks::readFrom)
                 .orElseGet(() -> new StoppedLinks(new BitSet(), new BitSet())),
+            checkpoint.readSection(IDLE_CABLES, IdleCables::readFrom).orElseGet(IdleCables::new),
             checkpoint
                 .readSection(ATTACHMENTS, HostAttachments::readFrom)
                 .orElseGet(HostAttachments::new),
@@ -171,6 +174,7 @@ record DetectorState(
     watchlist.switches.writeTo(checkpoint);
     checkpoint.writeSection(REMOVED, removed::writeTo);
     checkpoint.writeSection(STOPPED, stopped::writeTo);
+    checkpoint.writeSection(IDLE_CABLES, idleCables::writeTo);
     checkpoint.writeSection(ROTATION, rotation::writeTo);
     checkpoint.writeSection(ATTACHMENTS, attachments::writeTo);
     checkpoint.writeSection(HOSTS, hosts::writeTo);
@@ -203,6 +207,7 @@ record DetectorState(
         references.changeTopology(previous, current, moved.hosts()),
         removed,
         stopped.changeTopology(previous, current),
+        idleCables.changeTopology(change),
         attachments,
         new LinkRotation(current.getLinkCount()));
   }

@@ -80,6 +80,7 @@ final class LinkClassifier {
   private final BitSet busyLinks;
   private final Int2DoubleMap missingCounts;
   private final SilentLinks silentLinks;
+  private final IdleCables idleCables;
 
   /** The links with an open alarm or advisory. */
   private final BitSet impairedLinks = new BitSet();
@@ -117,6 +118,7 @@ final class LinkClassifier {
     busyLinks = stopped.busyLinks();
     missingCounts = stopped.missingCounts();
     silentLinks = stopped.silentLinks();
+    idleCables = state.idleCables();
     context = observation.context();
     topology = context.topology();
     state.watchlist().listOpenAlarms().alarms().forEach(alarm -> impairedLinks.set(alarm.link()));
@@ -230,6 +232,9 @@ final class LinkClassifier {
             getObservedCount(2 * link) + getObservedCount(2 * link + 1) > 0
                 ? null
                 : Cause.UNROUTED_LINKS;
+      }
+      if (cause == null && idleCables.isIdle(link)) {
+        cause = Cause.UNCOVERED_LINKS;
       }
       if (maintenanceTies.isTied(link)) {
         cause = Cause.MAINTENANCE;
