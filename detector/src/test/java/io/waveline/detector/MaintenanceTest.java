@@ -87,6 +87,16 @@ class MaintenanceTest {
   }
 
   @Test
+  void alarmStaysOpenInMaintenanceWhileFlowsUseTheRoutedDirection() {
+    fabric.runWindows(12, HEALTHY).runWindows(14, slowLink(UPLINK));
+    startMaintenance(fabric, UPLINK, null, 40);
+    fabric.setSpineRouteStated(2, 1, false);
+    fabric.runWindows(30, slowLink(UPLINK));
+
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @Test
   void openAdvisoryOutlastsALongMaintenance() {
     fabric.runWindows(12, HEALTHY).runWindows(12, TestFabric.slowFlows(flow -> flow.hasHost(7)));
     startMaintenance(fabric, null, "host7", 140);

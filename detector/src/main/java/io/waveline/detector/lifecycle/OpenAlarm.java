@@ -192,12 +192,21 @@ public final class OpenAlarm {
       if (!observation.context().routing().isRouted(2 * evidence.link + direction)) {
         isWithdrawn = true;
       } else if (recovery.isImpaired(evidence, direction)
-          && (observation.isExcluded(evidence.link)
-              || Recovery.hasFlows(evidence, direction, observation))) {
+          && hasTraffic(evidence, direction, observation)) {
         return false;
       }
     }
     return isWithdrawn;
+  }
+
+  /** The flows of a link in maintenance are excluded from its exposure, but not from its load. */
+  private static boolean hasTraffic(
+      WindowEvidence evidence, int direction, Observation observation) {
+    int directedLink = 2 * evidence.link + direction;
+    return Recovery.hasFlows(evidence, direction, observation)
+        || (observation.isExcluded(evidence.link)
+            && (observation.counts().getLoadBytes(directedLink) > 0
+                || observation.maintainedFlows().getTestedCount(directedLink) > 0));
   }
 
   /**

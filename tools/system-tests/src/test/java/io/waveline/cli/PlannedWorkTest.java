@@ -248,6 +248,19 @@ class PlannedWorkTest {
         .doesNotHaveDuplicates();
   }
 
+  /** The upper switch keeps its route to the rack, which no flow uses. */
+  @Test
+  void alarmEndsAsDrainedIfItsLinkIsRoutedAroundInMaintenance() throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, "planes: 4", FLOW_SAMPLING);
+    fabric.addEvent("L104", 45, 900, "loss, loss_rate: 0.05, direction: both");
+    fabric.addMaintenance("link", "L104", 100, 900);
+    fabric.addEvent("L104", 110, 900, "drain");
+
+    assertThat(fabric.analyzeRun(180, 1))
+        .filteredOn(change -> change.startsWith("alarm"))
+        .containsExactly("alarm L104 raised", "alarm L104 drained");
+  }
+
   @Test
   void healthyMemberGetsNoAlarmAfterItsShutdown() throws IOException {
     SimulatedFabric fabric = new SimulatedFabric(directory, BUNDLES, PACKET_SAMPLING);
