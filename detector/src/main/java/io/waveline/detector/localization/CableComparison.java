@@ -15,7 +15,6 @@ import io.waveline.fabric.Topology;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
-import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -321,50 +320,77 @@ public final class CableComparison {
    * slows them no more often than its own flows, and no more often than replies cross it.
    */
   private double computeMargin(int member, int sibling, DoubleUnaryOperator boundShare) {
-    double margin = 0;
-    for (int direction = 0; direction < 2; direction++) {
-      double ownCount = getCount(member, direction, TESTED);
-      double evidence = 0;
-      for (CableStatistic statistic : OUTLIER_STATISTICS) {
-        double slowCount = getCount(member, direction, statistic);
-        double maxCount =
-            ownCount
-                * (getHealthyRate(direction, statistic)
-                    + estimateMaxReplyRate(sibling, 1 - direction, boundShare));
-        evidence = Math.max(evidence, compareWithSibling(member, sibling, direction, statistic));
-        evidence =
-            Math.max(
-                evidence,
-                slowCount > maxCount
-                    ? computeDeviance(slowCount, ownCount, maxCount / ownCount)
-                    : 0);
+    double upReplyEvidence = compareWithReplies(member, sibling, 0, boundShare);
+    double downReplyEvidence = compareWithReplies(member, sibling, 1, boundShare);
+    double margin = Double.POSITIVE_INFINITY;
+    for (int upReference : listReferenceDirections(member, 0)) {
+      double upEvidence =
+          Math.max(upReplyEvidence, compareWithSibling(member, 0, sibling, upReference));
+      for (int downReference : listReferenceDirections(member, 1)) {
+        double downEvidence =
+            Math.max(downReplyEvidence, compareWithSibling(member, 1, sibling, downReference));
+        // Two comparisons with the same records of the sibling are not independent, so one counts.
+        margin =
+            Math.min(
+                margin,
+                upReference == downReference
+                    ? Math.max(upEvidence + downReplyEvidence, upReplyEvidence + downEvidence)
+                    : upEvidence + downEvidence);
       }
-      margin += evidence;
     }
     return margin;
   }
 
   /**
-   * Returns the evidence that the flows of {@code member} in {@code direction} are slow more often
-   * than the own flows of {@code sibling}. A switch that meters flows behind a blocking cable has
-   * only the survivors, which are healthy. The sibling's other direction then shows its rate.
+   * Returns the directions of a sibling that may show its rate, for a comparison with {@code
+   * direction} of {@code member}. A switch that meters flows behind a blocking cable has only the
+   * survivors, which are healthy. Stalls of either direction can be the first sign of that fault.
    */
-  private double compareWithSibling(
-      int member, int sibling, int direction, CableStatistic statistic) {
-    IntToDoubleFunction compareWithDirection =
-        siblingDirection ->
-            compareRates(
-                getCount(member, direction, statistic),
-                getCount(member, direction, TESTED),
-                getCount(sibling, siblingDirection, statistic),
-                getCount(sibling, siblingDirection, TESTED),
-                1);
-    double evidence = compareWithDirection.applyAsDouble(direction);
+  private int[] listReferenceDirections(int member, int direction) {
     return isMeteredBehind[direction]
-            && hasStalls(1 - direction)
+            && (hasStalls(0) || hasStalls(1))
             && countDroppedFlows(member, direction) == 0
-        ? Math.min(evidence, compareWithDirection.applyAsDouble(1 - direction))
-        : evidence;
+        ? new int[] {direction, 1 - direction}
+        : new int[] {direction};
+  }
+
+  /**
+   * Returns the evidence that the flows of {@code member} in {@code direction} are slow more often
+   * than those of {@code sibling} in {@code siblingDirection}.
+   */
+  private double compareWithSibling(int member, int direction, int sibling, int siblingDirection) {
+    double evidence = 0;
+    for (CableStatistic statistic : OUTLIER_STATISTICS) {
+      evidence =
+          Math.max(
+              evidence,
+              compareRates(
+                  getCount(member, direction, statistic),
+                  getCount(member, direction, TESTED),
+                  getCount(sibling, siblingDirection, statistic),
+                  getCount(sibling, siblingDirection, TESTED),
+                  1));
+    }
+    return evidence;
+  }
+
+  /**
+   * Returns the evidence that the flows of {@code member} in {@code direction} are slow more often
+   * than a fault of {@code sibling} can slow their replies.
+   */
+  private double compareWithReplies(
+      int member, int sibling, int direction, DoubleUnaryOperator boundShare) {
+    double ownCount = getCount(member, direction, TESTED);
+    double maxReplyRate = estimateMaxReplyRate(sibling, 1 - direction, boundShare);
+    double evidence = 0;
+    for (CableStatistic statistic : OUTLIER_STATISTICS) {
+      double slowCount = getCount(member, direction, statistic);
+      double maxCount = ownCount * (getHealthyRate(direction, statistic) + maxReplyRate);
+      if (slowCount > maxCount) {
+        evidence = Math.max(evidence, computeDeviance(slowCount, ownCount, maxCount / ownCount));
+      }
+    }
+    return evidence;
   }
 
   /**
