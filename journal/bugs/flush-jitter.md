@@ -20,6 +20,8 @@ The scenarios have 16 racks, 28 checked windows, and timers of 5 to 15 s. About 
 
 With a 10 s timer, 2 s of jitter and no loss, 27 of the 1,225 windows after second 30 are incomplete, instead of 158.
 
+[flushes-1](flushes-1-one-late-timer.md) later restricted that to clusters in which most timers have some jitter.
+
 **Open.** Windows can be incomplete without loss until a timer has shown the jitter, as in [windows-5](windows-5-drifting-timers.md), and with jitter of over 2 s.
 
 **Cost.** Among such timers, a missed flush passes for a late one until 2 s after its period. The first window of an outage is therefore complete more often. The lowest true coverage of such a window is 0.40, as before. Up to that

@@ -59,7 +59,7 @@ final class FlushTimer {
   /** The share of all timers whose intervals have differed. */
   private double jitterShare;
 
-  /** The longest interval if any timer of its period {@link #hasWideJitter}, or 0. */
+  /** The longest interval if it {@link #hasWideJitter} or that is common in its period, or 0. */
   private int peerDeadlineSeconds;
 
   /**
@@ -131,15 +131,24 @@ final class FlushTimer {
     long jitterCount = measured.stream().filter(FlushTimer::hasJitter).count();
     int periodSeconds = (int) Math.round(medianSeconds);
     // Each timer rarely has an extreme interval, so one such interval applies to all of that
-    // period.
+    // period. If most timers have no jitter at all, it is a delay of that timer alone.
+    long inexactCount =
+        measured.stream()
+            .filter(timer -> timer.hasJitter() || timer.minIntervalSeconds != periodSeconds)
+            .count();
+    boolean isWideJitterCommon =
+        2 * inexactCount > measured.size()
+            && measured.stream().anyMatch(timer -> timer.hasWideJitter(periodSeconds));
     int peerDeadlineSeconds =
         periodSeconds > 2 * MAX_INTERVAL_RANGE_SECONDS
-                && measured.stream().anyMatch(timer -> timer.hasWideJitter(periodSeconds))
             ? periodSeconds + MAX_INTERVAL_RANGE_SECONDS
             : 0;
     for (FlushTimer timer : measured) {
       timer.peerDeadlineSeconds =
-          !timer.isSteady() && timer.hasLongPauses() && timer.fitsPeriod(medianSeconds)
+          (isWideJitterCommon || timer.hasWideJitter(periodSeconds))
+                  && !timer.isSteady()
+                  && timer.hasLongPauses()
+                  && timer.fitsPeriod(medianSeconds)
               ? peerDeadlineSeconds
               : 0;
       timer.jitterShare = (double) jitterCount / measured.size();
@@ -149,7 +158,7 @@ final class FlushTimer {
     }
     for (FlushTimer timer : lossyTimers) {
       timer.jitterShare = (double) jitterCount / Math.max(1, measured.size());
-      timer.peerDeadlineSeconds = peerDeadlineSeconds;
+      timer.peerDeadlineSeconds = isWideJitterCommon ? peerDeadlineSeconds : 0;
       timer.isConfirmed = isCommon && timer.fitsPeriod(medianSeconds);
     }
   }

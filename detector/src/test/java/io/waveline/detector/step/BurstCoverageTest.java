@@ -176,6 +176,71 @@ class BurstCoverageTest {
     statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 2_000, 0, 400, 50_000, 1);
   }
 
+  /** The last rack's timer is delayed by 2 s once. The flushes of three others are due at 53 s. */
+  @Test
+  void countsMissedFlushesAfterOneOtherTimerWasTwoSecondsLate() throws MalformedDatagramException {
+    Random random = new Random(1);
+    for (int index = 0; index < EXPORTER_COUNT; index++) {
+      WireExporter exporter = new WireExporter(Format.IPFIX, index, 1, BOOT_MS, random);
+      int phaseMs = index < 3 ? 3_300 : 500 * index;
+      exportDatagram(exporter, index, phaseMs, 0, false);
+      for (int timerMs = phaseMs; timerMs < DURATION_MS; timerMs += 10_000) {
+        int offsetMs = timerMs + (index == EXPORTER_COUNT - 1 && timerMs > 30_000 ? 2_000 : 0);
+        exportFlush(exporter, index, offsetMs, 200, index < 3 && offsetMs / 10_000 == 5);
+      }
+    }
+    firstCheckedWindow = 9;
+
+    assertStatusIsRight();
+  }
+
+  /** All racks flush for 0.5 s every 7 s. The flush at 49.7 to 50 s spans two windows. */
+  @Test
+  @ExpectedFailure(bug = "flushes-2", message = "9: 0.")
+  void windowsAreCompleteIfAllRacksFlushAcrossAWindowsEnd() throws MalformedDatagramException {
+    Random random = new Random(1);
+    for (int index = 0; index < EXPORTER_COUNT; index++) {
+      WireExporter exporter = new WireExporter(Format.IPFIX, index, 1, BOOT_MS, random);
+      exportDatagram(exporter, index, 720, 0, false);
+      for (int timerMs = 720; timerMs < DURATION_MS; timerMs += 7_000) {
+        int offsetMs = timerMs + random.nextInt(350);
+        for (int position = 0; position < 5; position++) {
+          int recordCount = position < 4 ? RECORDS_PER_DATAGRAM : random.nextInt(1, 28);
+          exportDatagram(exporter, index, offsetMs + 100 * position, recordCount, false);
+        }
+      }
+    }
+    firstCheckedWindow = 6;
+
+    assertStatusIsRight();
+  }
+
+  /** Three racks lose the first, full datagram of every flush, and deliver the small second one. */
+  @Test
+  @ExpectedFailure(bug = "small-flushes", message = ", true 0.83")
+  void countsTheLostStartOfSmallNetflow9Flushes() throws MalformedDatagramException {
+    maxLastSize = 5;
+    countsThePartThatEachFlushLoses(Format.NETFLOW9, 5_000, 2, 1, true, 3, 20_000, 1);
+  }
+
+  /** From 40 s on, two racks are cut off for eight seconds in ten. */
+  @Test
+  @ExpectedFailure(bug = "skipped-seconds", message = ", true 0.87")
+  void countsRecurringCutsOfSourcesThatSkipOneSecondInEleven() throws MalformedDatagramException {
+    Random random = new Random(1);
+    for (int index = 0; index < EXPORTER_COUNT; index++) {
+      WireExporter exporter = new WireExporter(Format.IPFIX, index, 1, BOOT_MS, random);
+      int phaseMs = random.nextInt(1_100);
+      exportDatagram(exporter, index, phaseMs, 0, false);
+      for (int offsetMs = phaseMs; offsetMs < DURATION_MS; offsetMs += 1_100) {
+        boolean isLost = index < 2 && offsetMs >= 40_000 && offsetMs % 10_000 >= 2_000;
+        exportFlush(exporter, index, offsetMs, random.nextInt(100, 120), isLost);
+      }
+    }
+
+    assertStatusIsRight();
+  }
+
   /** Three racks lose one half of every flush from {@code onsetMs} on. */
   @ParameterizedTest
   @CsvSource({
@@ -501,6 +566,14 @@ class BurstCoverageTest {
               .forEach(_ -> selector.ports.remove());
         }
       }
+    }
+  }
+
+  private void exportFlush(
+      WireExporter exporter, int index, int offsetMs, int recordCount, boolean isLost)
+      throws MalformedDatagramException {
+    for (int count = recordCount; count > 0; count -= RECORDS_PER_DATAGRAM) {
+      exportDatagram(exporter, index, offsetMs, Math.min(count, RECORDS_PER_DATAGRAM), isLost);
     }
   }
 
