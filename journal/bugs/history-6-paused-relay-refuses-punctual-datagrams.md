@@ -8,7 +8,7 @@
 
 **Fix.** A datagram arrived at some time since the sockets were last empty. While that is over 0.5 s ago, lateness and the watermark follow that time. The kernel's timestamps would be exact, but would not order the sockets.
 
-**Cost.** While the sockets are never empty, the watermark lags by up to 6 s more. That bound keeps an overloaded relay within the cluster's 12 s, so a punctual datagram can wait 9 s. The cluster stops waiting for a silent relay after 10 s.
+**Cost.** While the sockets are never empty, the watermark lags by up to 6 s more, including the wait in the receive queue. That bound keeps an overloaded relay within the cluster's 12 s, so a punctual datagram can wait 9 s. The cluster stops waiting for a silent relay after 10 s.
 sFlow has no time of day, and still counts in the window in which it is read.
 
 **Tests.** `IntakeTest.countsTheDatagramsThatWaitedThroughItsPause` failed without the fix for 5, 7 and 9 s. On real processes, all records counted in 6 pauses of 7 s, 3 of 9 s, and 4 pauses of a leader. A pause of 15 s lost 5 s of records, in incomplete windows.

@@ -32,8 +32,8 @@ final class Intake implements AdmissionSink {
   private static final long MIN_BACKLOG_US = 500_000;
 
   /**
-   * The longest wait in the sockets that adds nothing to a datagram's lateness. It delays the
-   * watermark, so it is half of the 12 s by which the cluster lets a sender delay windows.
+   * The longest wait in the sockets and the queue that a backlog may add to the watermark's lag. It
+   * is half of the 12 s by which the cluster lets a sender delay windows.
    */
   private static final long MAX_BACKLOG_US = 6_000_000;
 
@@ -61,6 +61,9 @@ final class Intake implements AdmissionSink {
   private boolean hasUnspooledBlock;
   private long lastBlockEndUs = Long.MAX_VALUE;
   private long lastClockStepUs = Long.MIN_VALUE;
+
+  /** An earlier export time may have waited in the sockets, so it says nothing about the clock. */
+  private long minVotingTimeMs = Long.MIN_VALUE;
 
   /** The last period in which the sockets were not emptied, in capture time. */
   private long pauseStartMs;
@@ -93,10 +96,12 @@ final class Intake implements AdmissionSink {
   }
 
   /**
-   * Drains {@code block}; the system clock is {@code systemOffsetUs} ahead of the monotonic one.
-   * {@link #flushMessages} must follow the last of the blocks that are queued.
+   * Drains {@code block} at {@code monotonicUs}; the system clock is {@code systemOffsetUs} ahead
+   * of the monotonic one. {@link #flushMessages} must follow the last of the blocks that are
+   * queued.
    */
-  void processBlock(DatagramBlock block, long systemOffsetUs, Inventory inventory) {
+  void processBlock(
+      DatagramBlock block, long monotonicUs, long systemOffsetUs, Inventory inventory) {
     latestInventory = inventory;
     if (clock.update(block.getEndUs(), systemOffsetUs, committedMs)) {
       LOGGER.warn("following a step of the system clock by {} ms", clock.getErrorUs() / 1000);
@@ -111,7 +116,12 @@ final class Intake implements AdmissionSink {
     }
     problems.advanceTo(block.getEndUs());
     recordBacklog(block);
-    long backlogStartUs = getBacklogStartUs(block) + clock.getOffsetUs();
+    long backlogStartUs = getBacklogStartUs(block, monotonicUs) + clock.getOffsetUs();
+    long endUs = block.getEndUs() + clock.getOffsetUs();
+    minVotingTimeMs =
+        backlogStartUs < endUs
+            ? endUs / 1000 - settings.allowedLatenessMs() - 1000
+            : Long.MIN_VALUE;
     for (Datagram datagram = block.readNext(); datagram != null; datagram = block.readNext()) {
       datagram.captureTimeUs += clock.getOffsetUs();
       admitDatagram(datagram, Math.min(datagram.captureTimeUs, backlogStartUs), inventory);
@@ -233,7 +243,9 @@ final class Intake implements AdmissionSink {
     }
     message.writeTo(messages);
     lastExportTimeMs = Math.max(lastExportTimeMs, message.getExportTimeMs());
-    clock.recordAdmission(message);
+    if (message.getExportTimeMs() >= minVotingTimeMs) {
+      clock.recordAdmission(message);
+    }
     if (message.getUndecodedBytes() > 0) {
       problems.reportProblem(message.getExporter(), "no_template", "its data has no template yet");
     }
@@ -279,11 +291,11 @@ final class Intake implements AdmissionSink {
    * Returns the monotonic time since which the datagrams of {@code block} and of the next block may
    * have waited in the sockets, or the block's end if there is no backlog.
    */
-  private long getBacklogStartUs(DatagramBlock block) {
-    long startUs = Math.max(block.getEarliestArrivalUs(), lastClockStepUs);
-    return startUs > block.getEndUs() - MIN_BACKLOG_US
-        ? block.getEndUs()
-        : Math.max(startUs, block.getEndUs() - MAX_BACKLOG_US);
+  private long getBacklogStartUs(DatagramBlock block, long monotonicUs) {
+    long startUs =
+        Math.max(
+            block.getEarliestArrivalUs(), Math.max(lastClockStepUs, monotonicUs - MAX_BACKLOG_US));
+    return startUs > block.getEndUs() - MIN_BACKLOG_US ? block.getEndUs() : startUs;
   }
 
   private void admitDatagram(Datagram datagram, long earliestArrivalUs, Inventory inventory) {

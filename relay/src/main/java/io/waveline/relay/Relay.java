@@ -336,7 +336,7 @@ public final class Relay implements Closeable {
   private void decodeBlock(DatagramBlock block) {
     Inventory inventory = getInventory();
     if (inventory != null) {
-      intake.processBlock(block, measureSystemOffsetUs(), inventory);
+      intake.processBlock(block, UdpReceiver.getMonotonicUs(), measureSystemOffsetUs(), inventory);
     }
   }
 

@@ -44,6 +44,7 @@ class IntakeTest {
   private final DatagramBlock block = new DatagramBlock();
   private Frame.Exporters exporters = Frame.Exporters.NONE;
   private long monotonicUs;
+  private long queueDelayUs;
   private long watermarkMs = Frame.NO_TIME;
   private long recordCount;
   private int backwardStepCount;
@@ -190,6 +191,35 @@ class IntakeTest {
   }
 
   @Test
+  void addsNoWaitInTheSocketsToALongWaitInItsQueue() {
+    Intake intake = createIntake(0, null);
+    block.setEarliestArrivalUs(monotonicUs);
+    queueDelayUs = 8_000_000;
+
+    exportRecords(intake, createExporter(SWITCH), 60, 0);
+
+    assertThat(watermarkMs).isEqualTo((START_US + monotonicUs) / 1000 - 4_000);
+  }
+
+  @Test
+  void datagramsThatWaitedThroughAPauseConfirmNoBackwardStep() {
+    Intake intake = createIntake(0, null);
+    ExportEncoder exporter = createExporter(SWITCH);
+    exportRecords(intake, exporter, 5, 0);
+    exportRecords(intake, exporter, 12, -9_000_000);
+    block.setEarliestArrivalUs(monotonicUs);
+    exportRecord(exporter, START_US + monotonicUs);
+    monotonicUs += 7_000_000;
+    processBlock(intake, -9_000_000);
+    block.setEarliestArrivalUs(Long.MAX_VALUE);
+
+    exportRecords(intake, exporter, 30, -9_000_000);
+
+    assertThat(backwardStepCount).isZero();
+    assertThat(recordCount).isEqualTo(48);
+  }
+
+  @Test
   void blamesNoExporterForItsOwnPause() {
     Intake intake = createIntake(0, null);
     ExportEncoder exporter = createExporter(SWITCH);
@@ -317,7 +347,10 @@ class IntakeTest {
   private void processBlock(Intake intake, long clockErrorUs) {
     block.seal(monotonicUs);
     intake.processBlock(
-        block, START_US + clockErrorUs, new Inventory(INVENTORY, exporters, Frame.Exporters.NONE));
+        block,
+        monotonicUs + queueDelayUs,
+        START_US + clockErrorUs,
+        new Inventory(INVENTORY, exporters, Frame.Exporters.NONE));
     intake.flushMessages();
   }
 }
