@@ -39,14 +39,18 @@ final class CableUse {
   Service observeService(int link) {
     boolean isUsed = false;
     for (int direction = 0; direction < 2; direction++) {
-      long maxCount = findMaxCount(link, direction);
-      if ((double) recordCounts[2 * link + direction] > MAX_IDLE_SHARE * (double) maxCount) {
+      if (hasRecords(link, direction)) {
         isUsed = true;
-      } else if (maxCount >= MIN_ACTIVE_COUNT) {
+      } else if (findMaxCount(link, direction) >= MIN_ACTIVE_COUNT) {
         return Service.OUT_OF_SERVICE;
       }
     }
     return isUsed ? Service.IN_SERVICE : Service.UNKNOWN;
+  }
+
+  /** Returns whether {@code link} is a member of a bundle, and has records in either direction. */
+  boolean isSelectedMember(int link) {
+    return isBundleMember(link) && (hasRecords(link, 0) || hasRecords(link, 1));
   }
 
   /** Returns whether a redundant {@code link} with {@code flowCount} flows would not be idle. */
@@ -80,12 +84,20 @@ final class CableUse {
   }
 
   private boolean isUsedBundle(int link) {
-    int[] cables = topology.listRedundantLinks(link);
-    int upperSwitch = topology.getTargetDevice(2 * link);
-    return Arrays.stream(cables)
-            .allMatch(cable -> topology.getTargetDevice(2 * cable) == upperSwitch)
-        && Arrays.stream(cables)
+    return isBundleMember(link)
+        && Arrays.stream(topology.listRedundantLinks(link))
             .anyMatch(cable -> observation.counts().getLoadBytes(2 * cable) > 0);
+  }
+
+  private boolean isBundleMember(int link) {
+    int upperSwitch = topology.getTargetDevice(2 * link);
+    return Arrays.stream(topology.listRedundantLinks(link))
+        .allMatch(cable -> topology.getTargetDevice(2 * cable) == upperSwitch);
+  }
+
+  private boolean hasRecords(int link, int direction) {
+    return (double) recordCounts[2 * link + direction]
+        > MAX_IDLE_SHARE * (double) findMaxCount(link, direction);
   }
 
   private long findMaxCount(int link, int direction) {

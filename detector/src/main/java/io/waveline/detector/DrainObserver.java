@@ -15,6 +15,7 @@ import io.waveline.window.drain.DrainTraffic;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.LinkExplanation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -259,6 +260,10 @@ final class DrainObserver {
     if (service == Service.IN_SERVICE || query.isPending()) {
       return service;
     }
+    // A blackhole in one direction leaves the records of the other, and a shutdown leaves none.
+    if (cables.isSelectedMember(link) && hasBlockedFlows(link)) {
+      return Service.IN_SERVICE;
+    }
     // A blackhole leaves a cable without records too, so only its harm shows that it is in use.
     if (query.wasUnseenInService()
         && lifecycle.hasRecentlyHarmedFlows(link, MIN_QUIET_WINDOW_COUNT)) {
@@ -273,5 +278,14 @@ final class DrainObserver {
     return cables.exceedsIdleShare(link, lifecycle.countBlockedFlows(link))
         ? Service.UNKNOWN
         : service;
+  }
+
+  /** Includes the siblings of {@code link}, to which the detector may attribute its flows. */
+  private boolean hasBlockedFlows(int link) {
+    return cables.exceedsIdleShare(
+        link,
+        Arrays.stream(topology.listRedundantLinks(link))
+            .mapToDouble(lifecycle::countBlockedFlows)
+            .reduce(0, Double::sum));
   }
 }

@@ -400,7 +400,6 @@ final class DrainObserverTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "states-4", message = "state of a cable in service")
   void takesNoNewBlackholeOfAQuietHostForADrain() {
     assertBlackholeAfterTheGrantIsNoDrain(1, 250);
   }
@@ -425,9 +424,18 @@ final class DrainObserverTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "states-4", message = "state after the return")
   void seesTheReturnOfASlowCableAsABlackhole() {
-    RedundantFabric fabric = new RedundantFabric(1);
+    assertReturnAsABlackholeIsSeen(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "states-4", message = "state after the return")
+  void seesTheReturnOfADualHomedHostsCableAsABlackhole() {
+    assertReturnAsABlackholeIsSeen(2);
+  }
+
+  private void assertReturnAsABlackholeIsSeen(int leavesPerRack) {
+    RedundantFabric fabric = new RedundantFabric(leavesPerRack);
     Consumer<RedundantFabric.Flow> fault = RedundantFabric.delayLink("h7-1");
     DrainProgress drain = requestAfterAlarm(fabric, fault, "h7-1");
     fabric.runWindows(4, fault).downLinks.add("h7-1");
@@ -437,6 +445,56 @@ final class DrainObserverTest {
     fabric.runWindows(20, RedundantFabric.blockLink("h7-1 up"));
 
     assertThat(drain.getState()).as("state after the return").isEqualTo(State.STILL_FAULTY);
+  }
+
+  @Test
+  void seesTheReturnOfABlackholeWhileItsHostIsSlow() {
+    RedundantFabric fabric = new RedundantFabric(1);
+    Consumer<RedundantFabric.Flow> fault = RedundantFabric.blockLink("h7-1 up");
+    Consumer<RedundantFabric.Flow> slowHost = RedundantFabric.delayLink("h7-");
+    DrainProgress drain = requestAfterAlarm(fabric, fault, "h7-1");
+    fabric.runWindows(4, fault).downLinks.add("h7-1");
+    fabric.runWindows(16, RedundantFabric.HEALTHY).runWindows(8, slowHost);
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+
+    fabric.downLinks.clear();
+    fabric.runWindows(20, slowHost.andThen(fault));
+
+    assertThat(drain.getState()).as("state after the return").isEqualTo(State.STILL_FAULTY);
+  }
+
+  @Test
+  void seesTheReturnOfAQuietHostsBlackhole() {
+    assertQuietBlackholeReturns(250);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "states-18", message = "state after the return")
+  void seesTheReturnOfABlackholeAtOneRecordASecond() {
+    assertQuietBlackholeReturns(80);
+  }
+
+  private void assertQuietBlackholeReturns(int flowCount) {
+    RedundantFabric fabric = new RedundantFabric(1);
+    fabric.flowsPerWindow = flowCount;
+    fabric.workerCount = 2;
+    fabric.streamedWindows.stepListener = this::advanceDrains;
+    Consumer<RedundantFabric.Flow> fault = RedundantFabric.blockLink("h7-1 up");
+    fabric.runWindows(HEALTHY_WINDOW_COUNT, RedundantFabric.HEALTHY).runWindows(4, fault);
+    DrainProgress drain = requestDrain(fabric.createTopology(), "h7-1");
+    fabric.runWindows(12, fault);
+    assertThat(drain.getState()).isEqualTo(State.GRANTED);
+    fabric.downLinks.add("h7-1");
+    fabric.runWindows(20, RedundantFabric.HEALTHY).downLinks.clear();
+    assertThat(drain.getState()).isEqualTo(State.DRAINED);
+
+    fabric.runWindows(6, fault);
+    for (int window = 0; window < 20; window++) {
+      fabric.runWindows(1, fault);
+      assertThat(drain.getState())
+          .as("state after the return")
+          .isIn(State.RETURNED, State.STILL_FAULTY);
+    }
   }
 
   /** Connections to the host fail at its service, on whichever cable is in use. */
