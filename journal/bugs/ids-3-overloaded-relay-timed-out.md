@@ -10,4 +10,4 @@
 
 **Cost.** Datagrams get no allowance for a pause while the queue is that long.
 
-**Test.** `IntakeTest.addsNoWaitInTheSocketsToALongWaitInItsQueue` failed without the fix.
+**Test.** `IntakeTest.addsNoWaitInTheSocketsToALongWaitInItsQueue` failed without the fix. On a busy machine, one run at each of two rates of throttling counted 39% and 56% without a timeout, against 42% and 40% before history-6. With more throttling, both builds time out, and count 18% and 21% to 23%.
