@@ -6,6 +6,6 @@
 
 **Cause.** The fix of grants-2 took the granted sibling for a healthy one that stays.
 
-**Fix.** A granted sibling does not count. [Nor does one in maintenance](bundle-maintenance-left-a-blackhole.md).
+**Fix.** A granted sibling does not count. [Nor does one in maintenance](states-9-maintenance-left-a-blackhole.md).
 
 **Tests.** `DrainSafetyTest.refusesTheLastHealthyMemberBesideAGrantedAndAnImpairedOne`.

@@ -6,6 +6,7 @@ import io.waveline.detector.observation.Observation;
 import io.waveline.detector.observation.PathlessLoad;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.Statistic;
+import io.waveline.detector.rounds.UnexportedLoad;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
@@ -98,8 +99,9 @@ final class DrainLoads {
         }
         double untracedBytes =
             0x1p10
-                * (double)
-                    statistics.get(Statistic.AMBIGUOUS_LOAD_KIB.getKey(2 * device + direction));
+                    * (double)
+                        statistics.get(Statistic.AMBIGUOUS_LOAD_KIB.getKey(2 * device + direction))
+                + UnexportedLoad.computeExcessBytes(statistics, device, direction);
         recentLoads.raiseLatestGbps(
             device,
             direction,

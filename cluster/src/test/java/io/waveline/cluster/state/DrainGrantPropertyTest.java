@@ -6,6 +6,7 @@ import io.waveline.cluster.state.RandomFabric.Cable;
 import io.waveline.cluster.state.RandomFabric.Loads;
 import io.waveline.cluster.state.RandomFabric.Node;
 import io.waveline.cluster.state.RandomFabric.Trunk;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.window.drain.Drain;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -198,6 +200,88 @@ final class DrainGrantPropertyTest {
                         trunk.upper.trunks.stream().filter(other -> other.upper.tier > 1)))
             .distinct()
             .map(trunk -> trunk.cables.getFirst()));
+  }
+
+  /** Of two tiers, only the upper exports. The last rack's hosts send to the first rack. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.9, true, true, REFUSED",
+    "0.9, true, false, REFUSED",
+    "0.9, false, true, REFUSED",
+    "0.9, false, false, REFUSED",
+    "0.45, true, true, GRANTED",
+    "0.45, false, false, GRANTED"
+  })
+  void countsTheLoadOfAHostOnItsActiveSwitch(
+      double utilization, boolean reportsIngress, boolean isOutside, Drain.State expectedState) {
+    fabric = new RandomFabric(createRandom(1), 1, new RandomFabric.Cabling(1, false, true, true));
+    Node rack = fabric.racks.getLast();
+    fabric.demands.removeIf(
+        demand ->
+            !demand.source().trunks.getFirst().upper.equals(rack)
+                || !demand.destination().trunks.getFirst().upper.equals(fabric.racks.getFirst()));
+    double gbps = fabric.demands.stream().mapToDouble(RandomFabric.Demand::gbps).sum();
+    List<Trunk> uplinks = rack.trunks.stream().filter(trunk -> trunk.upper.tier > 1).toList();
+    fabric.cables.forEach(cable -> cable.trunk().speedGbps = 4 * gbps);
+    uplinks.forEach(trunk -> trunk.speedGbps = gbps / uplinks.size() / utilization);
+    run = new DrainRun(fabric, createRandom(-1), SamplingMode.FLOW, 2);
+    run.reportsUpperIngress = reportsIngress;
+    if (isOutside) {
+      fabric.demands.forEach(demand -> run.outsideHosts.add(demand.destination()));
+    }
+    run.updateRoutes();
+    run.runWindows(12);
+    Cable cable = uplinks.getFirst().cables.getFirst();
+
+    Drain drain = run.requestDrain(cable);
+
+    assertThat(findHarm(cable, 1).isEmpty()).isEqualTo(expectedState == Drain.State.GRANTED);
+    assertThat(drain.state()).as(drain.detail()).isEqualTo(expectedState);
+    assertThat(drain.detail()).contains("% load");
+  }
+
+  /** A host sends to a host of its standby switch, so those flows cross tier 2. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noGrantFillsALinkTowardTheStandbySwitch(boolean reportsIngress) {
+    startUpperTierRun(5, reportsIngress);
+    run.runWindows(12);
+
+    assertHarmfulRequestsRefused(fabric.cables.subList(21, 23).stream());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void noGrantFillsALinkOfAnOutsideAddressThatOnlyTier2Exports(int seed) {
+    assertNoHarmBelowOutsideAddresses(seed, true);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "outside-rack", message = "GRANTED")
+  void noGrantFillsALinkOfAnOutsideAddressWithoutIngressInterfaces() {
+    assertNoHarmBelowOutsideAddresses(5, false);
+  }
+
+  private void assertNoHarmBelowOutsideAddresses(int seed, boolean reportsIngress) {
+    startUpperTierRun(seed, reportsIngress);
+    fabric.hosts.stream()
+        .filter(host -> host.trunks.size() == 1 && host.index % 3 > 0)
+        .forEach(run.outsideHosts::add);
+    run.runWindows(12);
+
+    assertHarmfulRequestsRefused(
+        fabric.racks.stream()
+            .flatMap(rack -> rack.trunks.stream())
+            .filter(trunk -> trunk.upper.tier > 1)
+            .map(trunk -> trunk.cables.getFirst()));
+  }
+
+  private void startUpperTierRun(int seed, boolean reportsIngress) {
+    fabric =
+        new RandomFabric(createRandom(seed), 0.8, new RandomFabric.Cabling(2, false, true, false));
+    run = new DrainRun(fabric, createRandom(-seed), SamplingMode.FLOW, 2);
+    run.reportsUpperIngress = reportsIngress;
+    run.updateRoutes();
   }
 
   /** The drain restores the traffic that the blackhole has suppressed on all uplinks of a rack. */

@@ -76,12 +76,16 @@ final class DrainRun {
   /** Whether records have the ifindex of a bundle's member, and not of the bundle. */
   boolean reportsMembers = true;
 
+  /** Whether the records of tier 2 have an ingress interface. */
+  boolean reportsUpperIngress = true;
+
   /** How far the times of the drains are ahead of those of the records. */
   long clockOffsetMs;
 
   private final RandomFabric fabric;
   private final Random random;
   private final SamplingMode mode;
+  private final int exportTier;
   private final double bytesPerRecord;
   private final double[] cumulativeGbps;
   private final RoutingHistory history = new RoutingHistory();
@@ -98,6 +102,12 @@ final class DrainRun {
   private int requestCount;
 
   DrainRun(RandomFabric fabric, Random random, SamplingMode mode) {
+    this(fabric, random, mode, 1);
+  }
+
+  /** Only the switches of {@code exportTier} export, which is 1 or 2. */
+  DrainRun(RandomFabric fabric, Random random, SamplingMode mode, int exportTier) {
+    this.exportTier = exportTier;
     this.fabric = fabric;
     this.random = random;
     this.mode = mode;
@@ -114,7 +124,7 @@ final class DrainRun {
         mode == SamplingMode.PACKET
             ? (int) (bytesPerRecord / PACKET_BYTES)
             : FLOW_SAMPLING_INTERVAL;
-    topology = fabric.createTopology(mode, interval, suffix);
+    topology = fabric.createTopology(mode, interval, exportTier, suffix);
   }
 
   long getTimeMs() {
@@ -214,16 +224,20 @@ final class DrainRun {
   }
 
   private List<byte[]> exportSecond(long timeMs, boolean isWindowStart) {
-    Map<Node, List<FlowRecord>> recordsByRack = new HashMap<>();
+    Map<Node, List<FlowRecord>> recordsBySwitch = new HashMap<>();
     for (int count = 0; count < RECORDS_PER_SECOND; count++) {
       double draw = random.nextDouble(cumulativeGbps[cumulativeGbps.length - 1]);
       Demand demand = fabric.demands.get(-1 - Arrays.binarySearch(cumulativeGbps, draw));
-      List<Trunk> trunks = RandomFabric.listWorkingTrunks(demand.source(), downCables);
+      List<Trunk> trunks = fabric.listSendingTrunks(demand.source(), downCables);
       Trunk ingress = trunks.isEmpty() ? null : trunks.get(random.nextInt(trunks.size()));
       if (ingress != null && routesByHost.get(demand.destination()).containsKey(ingress.upper)) {
         boolean isDeferred =
             burstPeriods.containsKey(ingress.upper) && random.nextDouble() < BURST_SHARE;
-        FlowRecord record = createRecord(demand, ingress, timeMs);
+        if (exportTier == 2) {
+          addUpperRecords(demand, ingress, timeMs, recordsBySwitch);
+          continue;
+        }
+        FlowRecord record = createRecord(demand, createKey(demand), ingress.upper, ingress, timeMs);
         if (blackhole != null && isBlocked(demand, ingress, record)) {
           if (record.ingressIfindex == getBlackholeIfindex(ingress.upper)
               || random.nextDouble() > ATTEMPT_SHARE) {
@@ -234,46 +248,64 @@ final class DrainRun {
           record.octets = 60;
           record.startUs = record.endUs;
         }
-        (isDeferred ? deferredRecords : recordsByRack)
+        (isDeferred ? deferredRecords : recordsBySwitch)
             .computeIfAbsent(ingress.upper, _ -> new ArrayList<>())
             .add(record);
       }
     }
     List<byte[]> messages = new ArrayList<>();
-    for (Node rack : fabric.racks) {
-      List<FlowRecord> records = recordsByRack.computeIfAbsent(rack, _ -> new ArrayList<>());
+    for (Node exporter : fabric.switches) {
+      List<FlowRecord> records = recordsBySwitch.computeIfAbsent(exporter, _ -> new ArrayList<>());
       if (isWindowStart
-          && deferredRecords.containsKey(rack)
-          && windowIndex % burstPeriods.get(rack) == 0) {
-        records.addAll(deferredRecords.remove(rack));
+          && deferredRecords.containsKey(exporter)
+          && windowIndex % burstPeriods.get(exporter) == 0) {
+        records.addAll(deferredRecords.remove(exporter));
       }
       for (int first = 0; first < records.size(); first += 25) {
         List<FlowRecord> part = records.subList(first, Math.min(records.size(), first + 25));
         FlowMessageWriter writer = new FlowMessageWriter();
-        writer.start(rack.getAddress(), 0, sequences.getOrDefault(rack, 0L), timeMs);
+        writer.start(exporter.getAddress(), 0, sequences.getOrDefault(exporter, 0L), timeMs);
         part.forEach(writer::addRecord);
-        sequences.merge(rack, (long) part.size(), Long::sum);
+        sequences.merge(exporter, (long) part.size(), Long::sum);
         messages.add(writer.finish().toByteArray());
       }
     }
     return messages;
   }
 
-  private FlowRecord createRecord(Demand demand, Trunk ingress, long timeMs) {
-    Node rack = ingress.upper;
-    FlowKey key =
-        new FlowKey(
-            getUsedAddress(demand.source()),
-            getUsedAddress(demand.destination()),
-            1024 + random.nextInt(60_000),
-            443,
-            6);
+  /** Adds a record for each switch of tier 2 on the path of a new flow. */
+  private void addUpperRecords(
+      Demand demand, Trunk ingress, long timeMs, Map<Node, List<FlowRecord>> recordsBySwitch) {
+    FlowKey key = createKey(demand);
+    Trunk trunk = ingress;
+    for (Node node = ingress.upper; node.tier > 0; node = trunk.getPeer(node)) {
+      if (node.tier == 2) {
+        FlowRecord record = createRecord(demand, key, node, trunk, timeMs);
+        record.ingressIfindex = reportsUpperIngress ? record.ingressIfindex : 0;
+        recordsBySwitch.computeIfAbsent(node, _ -> new ArrayList<>()).add(record);
+      }
+      trunk = selectNextHop(node, demand.destination(), key);
+    }
+  }
+
+  private FlowKey createKey(Demand demand) {
+    return new FlowKey(
+        getUsedAddress(demand.source()),
+        getUsedAddress(demand.destination()),
+        1024 + random.nextInt(60_000),
+        443,
+        6);
+  }
+
+  private FlowRecord createRecord(
+      Demand demand, FlowKey key, Node exporter, Trunk ingress, long timeMs) {
     FlowRecord record = new FlowRecord().setAddresses(key.source(), key.destination());
     record.sourcePort = key.sourcePort();
     record.destinationPort = key.destinationPort();
     record.protocol = key.protocol();
-    record.ingressIfindex = reportIfindex(rack, ingress);
-    record.egressIfindex = reportIfindex(rack, selectNextHop(rack, demand.destination(), key));
+    record.ingressIfindex = reportIfindex(exporter, ingress);
+    record.egressIfindex =
+        reportIfindex(exporter, selectNextHop(exporter, demand.destination(), key));
     record.timeResolutionUs = FlowRecord.MICROSECONDS;
     record.endUs = 1000 * (timeMs - random.nextInt(1000));
     record.startUs = record.endUs;
@@ -298,7 +330,7 @@ final class DrainRun {
             record.sourcePort,
             record.destinationPort,
             record.protocol);
-    List<Trunk> ackTrunks = RandomFabric.listWorkingTrunks(demand.destination(), downCables);
+    List<Trunk> ackTrunks = fabric.listSendingTrunks(demand.destination(), downCables);
     int ifindex = getBlackholeIfindex(ingress.upper);
     return (ifindex >= 0
             ? record.ingressIfindex == ifindex || record.egressIfindex == ifindex

@@ -95,8 +95,17 @@ final class RandomFabric {
   private final double bundleShare;
   private final Cabling cabling;
 
-  /** {@code hasBundlePairs} gives a dual-homed host two cables to each of its switches. */
-  record Cabling(int bundleSize, boolean hasBundlePairs) {}
+  /**
+   * @param hasBundlePairs gives a dual-homed host two cables to each of its switches
+   * @param hasStandbys makes such a host send only to the first switch that it has a link to
+   * @param isFullyDualHomed applies to every host without a bundle, except in a pod's first rack
+   */
+  record Cabling(
+      int bundleSize, boolean hasBundlePairs, boolean hasStandbys, boolean isFullyDualHomed) {
+    Cabling(int bundleSize, boolean hasBundlePairs) {
+      this(bundleSize, hasBundlePairs, false, false);
+    }
+  }
 
   RandomFabric(Random random, double maxUtilization) {
     this(random, maxUtilization, new Cabling(2, false));
@@ -136,7 +145,9 @@ final class RandomFabric {
       uppers.forEach(upper -> addTrunk(rack, upper));
       for (int index = 0; index < HOSTS_PER_RACK; index++) {
         Node host = addNode(hosts, "host", 0);
-        if (addTrunk(host, rack).cables.size() == 1 && count > 0 && random.nextInt(3) == 0) {
+        if (addTrunk(host, rack).cables.size() == 1
+            && count > 0
+            && (cabling.isFullyDualHomed || random.nextInt(3) == 0)) {
           addCable(connectNodes(host, racks.getLast()));
           if (cabling.hasBundlePairs) {
             host.trunks.forEach(this::addCable);
@@ -244,8 +255,8 @@ final class RandomFabric {
     for (Node destination : hosts) {
       Map<Node, List<Trunk>> routes = computeRoutes(destination, downCables);
       Map<Node, Double> gbpsByNode = new HashMap<>();
-      for (Demand demand : demandsByDestination.get(destination)) {
-        List<Trunk> trunks = listWorkingTrunks(demand.source, downCables);
+      for (Demand demand : demandsByDestination.getOrDefault(destination, List.of())) {
+        List<Trunk> trunks = listSendingTrunks(demand.source, downCables);
         if (trunks.isEmpty()
             || !trunks.stream().allMatch(trunk -> routes.containsKey(trunk.upper))) {
           loads.lostDemands.add(demand);
@@ -261,9 +272,10 @@ final class RandomFabric {
     return loads;
   }
 
-  static List<Trunk> listWorkingTrunks(Node node, Set<Cable> downCables) {
-    return node.trunks.stream()
+  List<Trunk> listSendingTrunks(Node host, Set<Cable> downCables) {
+    return host.trunks.stream()
         .filter(trunk -> !trunk.listWorkingCables(downCables).isEmpty())
+        .limit(cabling.hasStandbys ? 1 : host.trunks.size())
         .toList();
   }
 
@@ -286,8 +298,12 @@ final class RandomFabric {
     }
   }
 
-  /** Each rack exports, and the name of every host ends with {@code nameSuffix}. */
-  Topology createTopology(SamplingMode mode, int samplingInterval, String nameSuffix) {
+  /**
+   * The switches of {@code exportTier} export, and the name of every host ends with {@code
+   * nameSuffix}.
+   */
+  Topology createTopology(
+      SamplingMode mode, int samplingInterval, int exportTier, String nameSuffix) {
     TopologyBuilder builder = new TopologyBuilder();
     for (Node node : switches) {
       builder.addDevice(
@@ -298,8 +314,8 @@ final class RandomFabric {
               node.getAddress(),
               EcmpHash.MURMUR3,
               node.index,
-              node.tier == 1 ? mode : SamplingMode.NONE,
-              node.tier == 1 ? samplingInterval : 0,
+              node.tier == exportTier ? mode : SamplingMode.NONE,
+              node.tier == exportTier ? samplingInterval : 0,
               true,
               true,
               true));

@@ -72,7 +72,11 @@ public enum Statistic {
   /** Scored or stalled flows whose data crosses a link in maintenance, by directed link. */
   MAINTAINED_TESTED,
   /** The outliers among them, by directed link and then by band. */
-  MAINTAINED_OUTLIERS;
+  MAINTAINED_OUTLIERS,
+  /** The KiB of {@link UnexportedLoad} that other counts give a switch, by its counter index. */
+  ASSUMED_UNEXPORTED_KIB,
+  /** The most KiB of that load that the switch can have, with the same index. */
+  MAX_UNEXPORTED_KIB;
 
   @SuppressWarnings("EnumOrdinal")
   public long getKey(int index) {

@@ -61,6 +61,7 @@ public final class CountScan {
   private final CableScan cables;
   private final NamedCables namedCables;
   private final OutsideScan outside;
+  private final UnexportedLoadScan unexportedLoads;
   private final TunnelScan tunnels;
   private final TrafficSample trafficSample = new TrafficSample();
   private final RepetitionScan repetitions;
@@ -101,6 +102,7 @@ public final class CountScan {
     outside = new OutsideScan(context.routing(), chunks, traits);
     scorer = new RecordScorer(columns, traits, query.servicePorts(), groups);
     points = new MeteringPoints(context.topology(), corrections, chunks, traits, scorer);
+    unexportedLoads = new UnexportedLoadScan(context.routing(), chunks, traits, points);
     tracers = pool.tracers;
     tracerLoan = tracers.borrowTracer(context.routing(), query.distrustedSwitches());
     traced = new TracedRecords(context, query, chunks, traits, scorer, points, tracerLoan.tracer());
@@ -151,6 +153,7 @@ public final class CountScan {
     CounterMap statistics = interfaces.addStatistics(tally.finishStatistics());
     trafficSample.addStatistics(statistics);
     outside.addStatistics(statistics);
+    unexportedLoads.addStatistics(statistics);
     namedCables.addStatistics(statistics);
     excluded.addStatistics(statistics);
     labels.addStatistics(statistics);
@@ -320,6 +323,9 @@ public final class CountScan {
           removeEvidence(row);
         }
       }
+      if (loadCounts[row] == 1) {
+        unexportedLoads.addRecord(row);
+      }
     }
   }
 
@@ -330,6 +336,7 @@ public final class CountScan {
     } else {
       tally.unknownHostCount++;
       outside.addRecord(row);
+      unexportedLoads.addRecord(row);
     }
   }
 

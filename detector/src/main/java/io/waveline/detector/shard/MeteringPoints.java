@@ -122,7 +122,7 @@ final class MeteringPoints {
             .anyMatch(device -> exportsOutboundFlows(device, row));
   }
 
-  private boolean exportsOutboundFlows(int device, int row) {
+  boolean exportsOutboundFlows(int device, int row) {
     int omissionFlags =
         ExporterCorrection.OMITS_OUTBOUND_FLOWS
             | (columns.isReverseRow(row) ? ExporterCorrection.OMITS_RESPONSES : 0);

@@ -60,7 +60,7 @@ final class OutsideScan {
     int device = share.device();
     counts.addTo(
         Statistic.OUTSIDE_LOAD_KIB.getKey(
-            kind.getCounterIndex(device, findMeteringPoint(row, device))),
+            kind.getCounterIndex(device, findMeteringPoint(topology, chunks, row, device))),
         share.scaleLoad(traits.getLoadKibibytes(row)));
     long squaredLoad = share.scaleLoad(traits.computeSquaredLoad(row));
     if (squaredLoad > 0 && kind != OutsideTraffic.TO_HOSTS) {
@@ -83,7 +83,10 @@ final class OutsideScan {
     if (device >= topology.getSwitchCount()) {
       int meteringPoint =
           findMeteringPoint(
-              row, shares.listShares(device, direction, chunks.exporters[row]).getFirst().device());
+              topology,
+              chunks,
+              row,
+              shares.listShares(device, direction, chunks.exporters[row]).getFirst().device());
       counts.addTo(
           Statistic.OUTSIDE_HOST_LOAD_KIB.getKey(
               OutsideTraffic.getHostCounterIndex(device, direction, meteringPoint)),
@@ -99,7 +102,7 @@ final class OutsideScan {
     return cable == Topology.NONE ? Topology.NONE : topology.getTargetDevice(cable);
   }
 
-  private int findMeteringPoint(int row, int device) {
+  static int findMeteringPoint(Topology topology, RecordChunks chunks, int row, int device) {
     int exporter = chunks.exporters[row];
     int tier =
         exporter == Topology.NONE || exporter == device
