@@ -24,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The members of a bundle have consecutive ids, and are identified by their ifindexes. */
 @Tag("integration")
@@ -44,9 +46,7 @@ class AbsentCablesTest {
 
   @Test
   void drainNamesOnlyItsCableWhileMembersLeaveAndReturn() throws Exception {
-    Topology first = node.loadTopology();
-    DrainTarget original = DrainTarget.of(first, first.findLink("m1"));
-    node.commit(new Command.RequestDrain(new DrainRequest("d", original, "test", FIRST_WINDOW_MS)));
+    requestDrain();
     Random random = new Random(1);
 
     for (int step = 0; step < 40; step++) {
@@ -66,6 +66,31 @@ class AbsentCablesTest {
           .isEqualTo(topology.findLink("m" + index));
       assertThat(topology.findLink(target.link())).isEqualTo(topology.findLink("m" + index));
     }
+  }
+
+  /** The other members keep their ids, or else move up while the drained one is absent. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          m0,s0,11,s1,11 m2,s0,13,s1,13 | m0,s0,11,s1,11 m1,s0,12,s1,40 m2,s0,13,s1,13
+          m0,s0,11,s1,11 m2,s0,13,s1,13 | m0,s0,11,s1,11 m1,s0,40,s1,12 m2,s0,13,s1,13
+          m0,s0,11,s1,11 m2,s0,13,s1,13 | m0,s0,11,s1,11 m1,s0,40,s1,40 m2,s0,13,s1,13
+          m0,s0,11,s1,11 m1,s0,13,s1,13 | m0,s0,11,s1,11 m1,s0,12,s1,40 m2,s0,13,s1,13
+          m0,s0,11,s1,11 m1,s0,13,s1,13 | m0,s0,11,s1,11 m1,s0,40,s1,12 m2,s0,13,s1,13
+          """)
+  void drainFollowsACableThatReturnsOnAnotherPort(String absentRows, String returnedRows)
+      throws Exception {
+    requestDrain();
+    loadRows(absentRows);
+
+    loadRows(returnedRows);
+
+    DrainTarget target = query(state -> state.getDrains().findDrain("d").orElseThrow().target());
+    Topology topology = node.loadTopology();
+    assertThat(target.link()).isEqualTo("m1");
+    assertThat(target.findLink(topology)).isEqualTo(topology.findLink("m1"));
   }
 
   @Test
@@ -122,6 +147,18 @@ class AbsentCablesTest {
         && index < ifindexes.size()
         && !ifindexes.contains(IFINDEX)
         && !members.contains(ifindexes.get(index));
+  }
+
+  private void requestDrain() {
+    Topology first = node.loadTopology();
+    DrainTarget original = DrainTarget.of(first, first.findLink("m1"));
+    node.commit(new Command.RequestDrain(new DrainRequest("d", original, "test", FIRST_WINDOW_MS)));
+  }
+
+  private void loadRows(String rows) throws Exception {
+    String links = TestCluster.LINKS + rows.replace(" ", ",100\n") + ",100\n";
+    assertThat(cluster.putTopology(TestCluster.DEVICES, links, 0).statusCode()).isEqualTo(200);
+    cluster.publishWindow(windowCount++);
   }
 
   private void startMaintenance() {

@@ -142,6 +142,11 @@ public final class DrainLog implements SnapshotPart {
         endMs + DECISION_TIMEOUT_MS + DrainProgress.RESERVATION_MS);
   }
 
+  /** Returns the requests of all drains, the latest first. */
+  public List<DrainRequest> listRequests() {
+    return drainById.values().stream().map(DrainProgress::getRequest).toList().reversed();
+  }
+
   public boolean hasPendingRequest() {
     return filterDrains(State.PENDING::equals).findAny().isPresent();
   }
@@ -228,9 +233,7 @@ public final class DrainLog implements SnapshotPart {
                 .newNameByTarget()
                 .getOrDefault(new MaintenanceTarget(Scope.LINK, target.formatAbsentId()), link);
       }
-      drain.applyRenames(
-          new DrainTarget(link, target.device(), target.ifindex(), target.peer(), target.regions()),
-          renames::mapLink);
+      drain.applyRenames(target.withLink(link), renames::mapLink);
     }
     DrainBudget renamedBudget = budget.applyRenames(renames);
     budgetRevision += renamedBudget.equals(budget) ? 0 : 1;

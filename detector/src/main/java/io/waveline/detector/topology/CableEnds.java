@@ -11,15 +11,25 @@ public record CableEnds(End first, End second) {
   /**
    * One port of a device.
    *
-   * @param isUnique false on a host with several cables, whose ifindexes need not differ
+   * @param isUnique false if another cable of a host has the same ifindex
    */
   public record End(String device, int ifindex, boolean isUnique) {
     private static End of(Topology topology, int directedLink) {
       int device = topology.getSourceDevice(directedLink);
+      int ifindex = topology.getSourceIfindex(directedLink);
       return new End(
           topology.getDeviceName(device),
-          topology.getSourceIfindex(directedLink),
-          !topology.isHost(device) || topology.getPortCount(device) == 1);
+          ifindex,
+          !topology.isHost(device)
+              || topology
+                  .listEgressLinks(device)
+                  .noneMatch(
+                      egress ->
+                          egress != directedLink && topology.getSourceIfindex(egress) == ifindex));
+    }
+
+    private boolean hasSameIfindex(End other) {
+      return device.equals(other.device) && ifindex == other.ifindex;
     }
 
     private End mapDevice(UnaryOperator<String> mapName) {
@@ -48,15 +58,19 @@ public record CableEnds(End first, End second) {
       return Topology.NONE;
     }
     End peer = End.of(topology, egress ^ 1);
-    return peer.device.equals(first.device) && peer.ifindex == first.ifindex
-        ? egress >> 1
-        : Topology.NONE;
+    return peer.hasSameIfindex(first) ? egress >> 1 : Topology.NONE;
   }
 
   /** Returns whether both cables end at one port, which has only one cable at a time. */
   public boolean sharesPort(CableEnds other) {
     return Stream.of(first, second)
         .anyMatch(end -> end.isUnique && (end.equals(other.first) || end.equals(other.second)));
+  }
+
+  /** Unlike {@link #sharesPort}, also accepts an ifindex that several cables of a host have. */
+  boolean sharesIfindex(CableEnds other) {
+    return Stream.of(first, second)
+        .anyMatch(end -> end.hasSameIfindex(other.first) || end.hasSameIfindex(other.second));
   }
 
   boolean hasSameDevices(CableEnds other) {

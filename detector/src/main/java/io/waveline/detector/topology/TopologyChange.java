@@ -4,19 +4,62 @@ import io.waveline.common.IpAddress;
 import io.waveline.fabric.Topology;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the indexes of one topology to those of the next, or to {@link Topology#NONE}. */
-public record TopologyChange(Topology previous, Topology current) {
+public final class TopologyChange {
+  private final Topology previous;
+  private final Topology current;
+
+  /** Every link maps its devices, and mapping a renamed switch reads all of its ports. */
+  private final Map<Integer, Integer> targetByRenamedSwitch = new ConcurrentHashMap<>();
+
+  private final Map<Integer, Integer> matchBySwitchWithoutAddress = new ConcurrentHashMap<>();
+  private volatile @Nullable TopologyChange reversal;
+
+  public TopologyChange(Topology previous, Topology current) {
+    this.previous = previous;
+    this.current = current;
+  }
+
+  public Topology previous() {
+    return previous;
+  }
+
+  public Topology current() {
+    return current;
+  }
+
+  /** Returns the change from the current topology to the previous one. */
+  public TopologyChange getReversal() {
+    TopologyChange result = reversal;
+    if (result == null) {
+      result = new TopologyChange(/* previous= */ current, /* current= */ previous);
+      reversal = result;
+    }
+    return result;
+  }
+
   /**
    * Returns the device with the same name, or else the one that it was renamed to. Another device
    * can reuse an address, so a renamed one must also keep a cable.
    */
   public int mapDevice(int device) {
+    int sameName = current.findDevice(previous.getDeviceName(device));
+    if (sameName != Topology.NONE) {
+      return sameName;
+    }
+    return device < previous.getSwitchCount()
+        ? targetByRenamedSwitch.computeIfAbsent(device, this::mapRenamedDevice)
+        : mapRenamedDevice(device);
+  }
+
+  private int mapRenamedDevice(int device) {
     int target = matchDevice(device);
     return target == Topology.NONE
-            || current.getDeviceName(target).equals(previous.getDeviceName(device))
             || previous.getPortCount(device) == 0
             || previous.listEgressLinks(device).anyMatch(egress -> keepsCable(egress, target))
         ? target
@@ -50,7 +93,7 @@ public record TopologyChange(Topology previous, Topology current) {
             : previous.getDevice(device).address();
     int target;
     if (address == null) {
-      target = findSwitchWithSamePorts(device);
+      target = matchBySwitchWithoutAddress.computeIfAbsent(device, this::findSwitchWithSamePorts);
     } else {
       target =
           device < previous.getSwitchCount()
@@ -163,8 +206,12 @@ public record TopologyChange(Topology previous, Topology current) {
       return cable != link;
     }
     CableEnds linkEnds = CableEnds.of(current, link);
-    return new TopologyChange(/* previous= */ current, /* current= */ previous).hasOtherId(link)
-        || !(ends.sharesPort(linkEnds) || ends.hasSameDevices(linkEnds));
+    // After an absence, a host's ifindex that is not unique may be that of another absent cable.
+    boolean keepsPort =
+        previous.findLink(current.getLinkId(link)) == Topology.NONE
+            ? ends.sharesPort(linkEnds)
+            : ends.sharesIfindex(linkEnds);
+    return getReversal().hasOtherId(link) || !(keepsPort || ends.hasSameDevices(linkEnds));
   }
 
   /**

@@ -36,6 +36,11 @@ class WatchlistTopologyTest {
           id of a member   | x,t0,1,s0,1 y,t0,2,s0,2 > x,t0,2,s0,2                   | false
           same, later      | x,t0,1,s0,1 y,t0,2,s0,2 > y,t0,2,s0,2 > x,t0,2,s0,2     | false
           exchanged return | x,t0,1,s0,1 y,t0,2,s0,2 > > y,t0,1,s0,1 x,t0,2,s0,2     | false
+          moved host cable | x,h0,2,t0,8 > x,h0,2,t1,8                               | true
+          same, later      | x,h0,2,t0,8 > > x,h0,2,t1,8                             | true
+          equal ifindexes  | x,h0,1,t0,8 > x,h0,1,t1,8                               | true
+          host's other port| x,h0,2,t0,8 > x,h0,3,t1,8                               | false
+          host's sibling   | x,h0,1,t0,8 y,h0,1,t1,8 > x,h0,1,t1,8                   | false
           host's other end | x,h0,1,t0,8 > > x,h0,1,t1,8                             | false
           """)
   void keepsAnAlarmOnlyOnItsCable(String description, String versions, boolean isAlarmExpected) {

@@ -12,6 +12,7 @@ import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.cluster.state.Renames;
+import io.waveline.cluster.state.ReturnedCables;
 import io.waveline.cluster.state.TopologyHistory;
 import io.waveline.cluster.state.UploadBudget;
 import io.waveline.common.Compression;
@@ -23,12 +24,15 @@ import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.MaintenanceTarget;
+import io.waveline.window.drain.DrainRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The versions of the topology and of the analysis settings. */
@@ -174,11 +178,27 @@ public final class TopologyEndpoints {
 
   private Renames findRenames(Topology previous, Topology current) {
     Renames renames = Renames.compareTopologies(previous, current);
-    return node.query(analyzer -> analyzer.getState().supportsAbsentCables())
-        ? renames.withAbsentCables(
-            new TopologyChange(previous, current),
-            node.query(analyzer -> analyzer.getState().listReferencedLinkIds()))
-        : renames;
+    if (!node.query(analyzer -> analyzer.getState().supportsAbsentCables())) {
+      return renames;
+    }
+    TopologyChange change = new TopologyChange(previous, current);
+    return ReturnedCables.addRenames(
+        renames.withAbsentCables(
+            change, node.query(analyzer -> analyzer.getState().listReferencedLinkIds())),
+        change,
+        node.query(analyzer -> analyzer.getState().getDrains().listRequests()),
+        request -> loadTopologyAtRequest(request).orElse(previous));
+  }
+
+  /** Returns empty if it is unavailable, which must not prevent a change of the topology. */
+  private Optional<Topology> loadTopologyAtRequest(DrainRequest request) {
+    long timeMs = Objects.requireNonNullElse(request.replayedMs(), request.timeMs());
+    StoredTopology version = node.getNearestTopologyVersion(timeMs);
+    try {
+      return Optional.of(node.loadTopology(version));
+    } catch (RuntimeException unavailable) {
+      return Optional.empty();
+    }
   }
 
   private static ConflictResponse createUpgradeError(Renames renames) {

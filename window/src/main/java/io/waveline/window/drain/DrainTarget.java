@@ -26,6 +26,10 @@ public record DrainTarget(
             .toList());
   }
 
+  public DrainTarget withLink(String newLink) {
+    return new DrainTarget(newLink, device, ifindex, peer, regions);
+  }
+
   /** Returns what stands for the id of a removed cable once another cable has {@code link}. */
   public static String markRemoved(String link) {
     return link + " (removed)";
