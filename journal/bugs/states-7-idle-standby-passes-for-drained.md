@@ -12,4 +12,4 @@
 
 **Limit.** A standby that an advisory names at its request is treated like a blackhole, and passes for drained once it harms no flows. Drains from before log version 15 keep the former rule.
 
-**Tests.** `DrainObserverTest.takesNoIdleStandbyForADrainedCable` failed before the fix. `seesTheDrainOfAStandbyThatBecameActiveAfterItsGrant` covers the opposite error, and `DrainLogTest.tellsTheLocalizerWhetherTheLinkMayBeAStandby` the log version.
+**Tests.** `DrainObserverTest.takesNoIdleStandbyForADrainedCable` failed before the fix. `seesTheDrainOfAStandbyThatBecameActiveAfterItsGrant` covers the opposite error, and `DrainLogTest.tellsTheLocalizerWhetherTheLinkMayBeAStandby` the log version. `seesTheDrainOfAStandby` is expected to fail, for the cost above.

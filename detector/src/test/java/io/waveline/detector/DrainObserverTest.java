@@ -378,6 +378,24 @@ final class DrainObserverTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "states-7", message = "state of a standby after its shutdown")
+  void seesTheDrainOfAStandby() {
+    RedundantFabric fabric = new RedundantFabric(2);
+    fabric.activeCable = 0;
+    fabric.workerCount = 2;
+    fabric.streamedWindows.stepListener = this::advanceDrains;
+    fabric.runWindows(HEALTHY_WINDOW_COUNT, RedundantFabric.HEALTHY);
+    DrainProgress drain = requestDrain(fabric.createTopology(), "h7-1");
+    fabric.runWindows(4, RedundantFabric.HEALTHY).downLinks.add("h7-1");
+
+    fabric.runWindows(12, flow -> flow.isExported = !flow.crossesLink("h7-1"));
+
+    assertThat(drain.getState())
+        .as("state of a standby after its shutdown")
+        .isEqualTo(State.DRAINED);
+  }
+
+  @Test
   void seesTheDrainOfAStandbyThatBecameActiveAfterItsGrant() {
     RedundantFabric fabric = new RedundantFabric(2);
     fabric.activeCable = 0;
