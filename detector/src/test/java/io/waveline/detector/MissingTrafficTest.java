@@ -44,6 +44,18 @@ class MissingTrafficTest {
   }
 
   @Test
+  void namesOnlyALaterBlackholeAfterAnInventoryWithoutHosts() {
+    fabric.listsHosts = false;
+    fabric.runWindows(6, HEALTHY);
+    fabric.listsHosts = true;
+    fabric.runWindows(8, HEALTHY);
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+
+    fabric.runWindows(8, dropFlows(flow -> flow.crosses(UPLINK)));
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @Test
   void raisesAnAlarmForABlackholeAndEndsItWhenTheRecordsReturn() {
     fabric.runWindows(8, dropFlows(flow -> flow.crosses(UPLINK)));
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");

@@ -118,6 +118,9 @@ final class TestFabric {
   /** The number of idle hosts in the first rack, which shifts the indexes of all other links. */
   int idleHostCount;
 
+  /** Whether the inventory has the hosts and their links. */
+  boolean listsHosts = true;
+
   /** A link that is left out of the inventory. */
   String removedLink = "";
 
@@ -539,7 +542,7 @@ final class TestFabric {
         }
       }
     }
-    for (int host = 0; host < RACK_COUNT * HOSTS_PER_RACK; host++) {
+    for (int host = 0; listsHosts && host < RACK_COUNT * HOSTS_PER_RACK; host++) {
       builder.addDevice(
           Device.ofHost(
               "host" + host,

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * Random flows between hosts that could use a directed link, which measure how much the routes send
- * over it.
+ * over it. A topology without hosts has no probes, so every count is 0.
  */
 final class RouteProbes {
   private static final int PROBE_COUNT = 2048;
@@ -54,7 +54,7 @@ final class RouteProbes {
                         random.nextInt(1 << 16),
                         random.nextInt(1 << 16),
                         TCP_PROTOCOL))
-            .limit(PROBE_COUNT)
+            .limit(topology.getHostCount() == 0 ? 0 : PROBE_COUNT)
             .toList();
   }
 
@@ -80,7 +80,7 @@ final class RouteProbes {
   private double[][] countCrossings(int[] links, long[] timesMs, int probeCount) {
     double[][] counts = new double[timesMs.length][links.length];
     LongSummaryStatistics span = Arrays.stream(timesMs).summaryStatistics();
-    for (FlowKey probe : probes.subList(0, probeCount)) {
+    for (FlowKey probe : probes.subList(0, Math.min(probeCount, probes.size()))) {
       TracedPath path = tracer.traceFlow(probe, span.getMin(), span.getMax());
       boolean isConstant =
           timesMs.length == 1
