@@ -52,6 +52,7 @@ final class DrainLoads {
 
   private final boolean isFabricExported;
   private final BitSet outsideHosts;
+  private final BitSet impairedLinks = new BitSet();
 
   /** Adds the window to {@code recentLoads}. {@code impairedLinks} have an alarm or an advisory. */
   DrainLoads(
@@ -62,6 +63,7 @@ final class DrainLoads {
       IntStream impairedLinks,
       boolean isComplete) {
     this.recentLoads = recentLoads;
+    impairedLinks.forEach(this.impairedLinks::set);
     transitSearch = new TransitSearch(observation.context().routing());
     this.observation = observation;
     routing = observation.context().routing();
@@ -81,10 +83,7 @@ final class DrainLoads {
     FabricLayout.of(topology).listSwitchesByTier().forEachOrdered(this::propagateUpward);
 
     recentLoads.startWindow(
-        topology,
-        isComplete,
-        findSuppressedLinks(impairedLinks),
-        link -> getTracedBytes(link) / BYTES_PER_GBPS);
+        topology, isComplete, findSuppressedLinks(), link -> getTracedBytes(link) / BYTES_PER_GBPS);
     double[][] latestBytes = new double[2][];
     double[][] usualBytes = new double[2][];
     for (int direction = 0; direction < 2; direction++) {
@@ -123,9 +122,9 @@ final class DrainLoads {
    * A fault also suppresses the flows whose ACKs cross it. Their data takes the other links of its
    * lower switch, or within a tier those of either end.
    */
-  private BitSet findSuppressedLinks(IntStream impairedLinks) {
+  private BitSet findSuppressedLinks() {
     BitSet links = new BitSet();
-    impairedLinks
+    impairedLinks.stream()
         .filter(link -> !topology.isHostLink(link))
         .flatMap(
             link ->
@@ -258,6 +257,7 @@ final class DrainLoads {
   boolean isKnown(int link) {
     return isFabricExported
         && recentLoads.isKnown()
+        && !(impairedLinks.get(link) && recentLoads.isAddedDuringFault(topology, link))
         && !unknownLoadSwitches.get(
             topology.getSourceDevice(2 * link + (topology.isHostLink(link) ? 1 : 0)))
         && !observation.unknownRoutes().containsLink(link)

@@ -29,6 +29,9 @@ final class RecentLoads {
   /** The load is unknown until this many windows have been added, as in the detector's warm-up. */
   private static final int MIN_WINDOW_COUNT = 5;
 
+  /** The age of a link that a topology change added, until its first window without a fault. */
+  private static final short ADDED_LINK_AGE = -1;
+
   /** By device: Gbit/s as float16, at twice the age of the window, plus 1 if it receives them. */
   private final Map<Integer, short[]> ratesByDevice = new TreeMap<>();
 
@@ -70,13 +73,15 @@ final class RecentLoads {
 
   private void changeTopology(TopologyChange change) {
     TopologyChange.replaceKeys(ratesByDevice, change::mapDevice);
-    linkMeans = mapLinkValues(linkMeans, change);
-    longTermMeans = mapLinkValues(longTermMeans, change);
-    longTermAges = mapLinkValues(longTermAges, change);
+    linkMeans = mapLinkValues(linkMeans, change, (short) 0);
+    longTermMeans = mapLinkValues(longTermMeans, change, (short) 0);
+    longTermAges = mapLinkValues(longTermAges, change, ADDED_LINK_AGE);
   }
 
-  private static short[] mapLinkValues(short[] values, TopologyChange change) {
+  private static short[] mapLinkValues(
+      short[] values, TopologyChange change, short addedLinkValue) {
     short[] mappedValues = new RecentLoads(change.current()).linkMeans;
+    Arrays.fill(mappedValues, addedLinkValue);
     for (int index = 0; index < values.length; index++) {
       int target = change.mapDirectedLink(getFirstLink(change.previous()) + index);
       if (target >= getFirstLink(change.current())) {
@@ -151,6 +156,7 @@ final class RecentLoads {
 
   /** The mean begins with the link's first traffic. */
   private void updateLongTermMean(int index, double gbps) {
+    longTermAges[index] = (short) Math.max(0, longTermAges[index]);
     if (longTermAges[index] > 0 || gbps > 0) {
       longTermAges[index] = (short) Math.min(FabricRates.MEMORY_WINDOWS, longTermAges[index] + 1);
       double mean = Float.float16ToFloat(longTermMeans[index]);
@@ -175,6 +181,12 @@ final class RecentLoads {
         ? 0
         : Math.max(
             Float.float16ToFloat(linkMeans[index]), Float.float16ToFloat(longTermMeans[index]));
+  }
+
+  /** Returns whether a fault may have suppressed the link's traffic ever since it was added. */
+  boolean isAddedDuringFault(Topology topology, int link) {
+    int index = 2 * link - getFirstLink(topology);
+    return index >= 0 && longTermAges[index] == ADDED_LINK_AGE;
   }
 
   boolean isKnown() {

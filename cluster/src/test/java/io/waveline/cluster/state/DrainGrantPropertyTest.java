@@ -301,6 +301,49 @@ final class DrainGrantPropertyTest {
   }
 
   @Test
+  void noGrantOfABlackholeFillsItsReplacementsAfterAnInventoryWithoutItsRacksUplinks() {
+    omitCablesDuringBlackhole(0.76, 28, 29, 30);
+
+    assertHarmfulRequestsRefused(Stream.of(run.blackhole));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "cables-2", message = "but was: GRANTED")
+  void noGrantOfABlackholeFillsItsReplacementsAfterAnInventoryWithoutThem() {
+    omitCablesDuringBlackhole(0.7, 29, 30);
+
+    assertHarmfulRequestsRefused(Stream.of(run.blackhole));
+  }
+
+  @Test
+  void grantsTheSafeDrainOfABlackholeAfterAReplacementIsAdded() {
+    omitCablesDuringBlackhole(0.4, 29);
+
+    Drain drain = run.requestDrain(run.blackhole);
+
+    assertThat(drain.state()).as(drain.detail()).isEqualTo(Drain.State.GRANTED);
+  }
+
+  /** Cables 28 to 30 are the uplinks of one rack, and the first is the blackhole. */
+  private void omitCablesDuringBlackhole(double maxUtilization, int... cableIndexes) {
+    fabric = new RandomFabric(createRandom(5), maxUtilization);
+    run = new DrainRun(fabric, createRandom(-5), SamplingMode.PACKET);
+    run.updateRoutes();
+    run.runWindows(30);
+    run.blackhole = fabric.cables.get(28);
+    run.runWindows(10);
+    List<Cable> allCables = List.copyOf(fabric.cables);
+    IntStream.of(cableIndexes).mapToObj(allCables::get).forEach(fabric.cables::remove);
+    // Rebuilds the inventory from fabric.cables.
+    run.renameHosts("");
+    fabric.cables.clear();
+    fabric.cables.addAll(allCables);
+    run.runWindows(2);
+    run.renameHosts("");
+    run.runWindows(24);
+  }
+
+  @Test
   void grantsTheSafeDrainOfABlackholeUnderPacketSampling() {
     fabric = new RandomFabric(createRandom(5), 0.5);
     run = new DrainRun(fabric, createRandom(-5), SamplingMode.PACKET);
@@ -340,6 +383,29 @@ final class DrainGrantPropertyTest {
 
     assertThat(drain.state()).as(drain.detail()).isEqualTo(Drain.State.REFUSED);
     assertThat(drain.detail()).contains("its impaired sibling " + run.blackhole.id());
+  }
+
+  /** The blackhole is one of a bundle's two members, and is never shut down. */
+  @Test
+  @ExpectedFailure(bug = "cables-3", message = "but was: GRANTED")
+  void noGrantLeavesABundleOnlyAMaintainedBlackholeUnderPacketSampling() {
+    fabric = new RandomFabric(createRandom(4), 0.1);
+    run = new DrainRun(fabric, createRandom(-4), SamplingMode.PACKET);
+    run.updateRoutes();
+    List<Cable> members =
+        fabric.racks.stream()
+            .flatMap(rack -> rack.trunks.stream())
+            .filter(trunk -> trunk.upper.tier > 1 && trunk.cables.size() == 2)
+            .findFirst()
+            .orElseThrow()
+            .cables;
+    run.runWindows(14);
+    run.blackhole = members.getFirst();
+    run.runWindows(12);
+    run.startMaintenance(run.blackhole.id(), null);
+    run.runWindows(12);
+
+    assertRefused(members.getLast());
   }
 
   private void startRun(int seed, double maxUtilization, RandomFabric.Cabling cabling) {
