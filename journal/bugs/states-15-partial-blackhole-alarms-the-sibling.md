@@ -15,7 +15,7 @@
 
 **Tests.** `partly-blocked-bundles:9300007364` and `:9300011364` in `regressions/runs.txt`, one for each cause. Both failed before.
 
-**Cost.** On fresh seeds, without the oracle, no fault lost its alarm. Three alarms came 5, 15 and 20 s later.
+**Cost.** On fresh seeds, without the oracle, no fault lost its alarm. Three alarms came 5, 15 and 20 s later. An independent run of 161 other faults on fabrics with redundant cables gave 105 alarms instead of 107, and named 114 faults instead of 117. This fix is the probable cause; that was not bisected.
 
 | Runs | Faults | False alarms, before and after | Faults with an alarm, before and after |
 | --- | --- | --- | --- |

@@ -30,9 +30,10 @@ W74's second reproduction needs 110 alarm events published within 20 s. On four 
 
 `waveline analyze DATASET --threads 4` of `medium`, seed 9800013 (40.0M records), on an idle AMD EPYC machine, with three alternating runs. Both builds raise one alarm and two advisories.
 
-| Seconds | a712c322 | 447fbf53 |
-| --- | --- | --- |
-| Elapsed | 26.1 (23.6 to 29.1) | 28.1 (26.7 to 28.5) |
-| CPU | 56.1 (50.9 to 60.9) | 58.8 (57.5 to 61.2) |
+| Commit | Elapsed seconds | Of a712c322 in the same series | CPU-seconds | Of a712c322 |
+| --- | --- | --- | --- | --- |
+| 447fbf53 (analysis version 13) | 28.1 (26.7 to 28.5) | 26.1 (23.6 to 29.1) | 58.8 (57.5 to 61.2) | 56.1 (50.9 to 60.9) |
+| A commit of analysis version 14 | 26.9 (26.3 to 27.9) | 28.4 (25.4 to 28.9) | 56.9 (55.4 to 59.3) | 59.0 (53.9 to 60.9) |
+| 9c0ad82d (analysis version 15) | 27.9 (27.8 to 29.4) | 25.3 (24.6 to 27.0) | 58.9 (58.6 to 60.9) | 54.4 (53.1 to 57.3) |
 
-The medians are 7% and 5% higher, and lie within the release's ranges. The dataset has no sFlow, bundles or drains, so it leaves out the fixes for those.
+In the last series the medians are 10% and 8% higher, and lie above the release's ranges. The release's own median varies by as much between the series. The dataset has no sFlow, bundles or drains, so it leaves out the fixes for those.
