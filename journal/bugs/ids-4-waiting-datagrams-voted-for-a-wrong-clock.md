@@ -6,6 +6,6 @@
 
 **Cause.** The datagrams that had waited were now admitted. Their export times were nearer to the wrong clock than to the time of their read.
 
-**Fix.** In a backlog, a message that would be late by the time of its read has no vote, as when it was refused. Its cost, one comparison for each message, was not measured.
+**Fix.** A message from a backlog cannot vote for a backward step. The first fix silenced only those that had waited for over 4 s, which left [last-1](last-1-short-wait-voted-for-a-backward-step.md).
 
 **Test.** `IntakeTest.datagramsThatWaitedThroughAPauseConfirmNoBackwardStep` failed without the fix.

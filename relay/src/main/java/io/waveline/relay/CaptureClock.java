@@ -83,8 +83,12 @@ final class CaptureClock {
     return timeMs + TOLERANCE_MS < committedMs;
   }
 
-  /** An sFlow message has no vote, since its export time is read from this clock. */
-  void recordAdmission(FlowMessage message) {
+  /**
+   * An sFlow message has no vote, since its export time is read from this clock.
+   *
+   * @param mayHaveWaited whether it may have waited in a socket, which resembles a backward step
+   */
+  void recordAdmission(FlowMessage message, boolean mayHaveWaited) {
     if (!isConfirmedByExportTime) {
       confirmed = true;
       isConfirmedByExportTime = message.getProtocol() != ExportProtocol.SFLOW5;
@@ -95,6 +99,9 @@ final class CaptureClock {
       long leadUs =
           (message.getExportTimeMs() / 1000 * 1000 + 500) * 1000 - (lastUpdateUs + offsetUs);
       boolean isNearerToSystemClock = Math.abs(leadUs - errorUs) < Math.abs(leadUs);
+      if (isNearerToSystemClock && mayHaveWaited && errorUs < 0) {
+        return;
+      }
       (isNearerToSystemClock ? systemClockExporters : agreeingExporters).add(message.getExporter());
       systemClockLead += isNearerToSystemClock ? 1 : -1;
     }

@@ -62,8 +62,8 @@ final class Intake implements AdmissionSink {
   private long lastBlockEndUs = Long.MAX_VALUE;
   private long lastClockStepUs = Long.MIN_VALUE;
 
-  /** An earlier export time may have waited in the sockets, so it says nothing about the clock. */
-  private long minVotingTimeMs = Long.MIN_VALUE;
+  /** Whether the datagrams of the current block may have waited in the sockets. */
+  private boolean hasBacklog;
 
   /** The last period in which the sockets were not emptied, in capture time. */
   private long pauseStartMs;
@@ -117,11 +117,7 @@ final class Intake implements AdmissionSink {
     problems.advanceTo(block.getEndUs());
     recordBacklog(block);
     long backlogStartUs = getBacklogStartUs(block, monotonicUs) + clock.getOffsetUs();
-    long endUs = block.getEndUs() + clock.getOffsetUs();
-    minVotingTimeMs =
-        backlogStartUs < endUs
-            ? endUs / 1000 - settings.allowedLatenessMs() - 1000
-            : Long.MIN_VALUE;
+    hasBacklog = backlogStartUs < block.getEndUs() + clock.getOffsetUs();
     for (Datagram datagram = block.readNext(); datagram != null; datagram = block.readNext()) {
       datagram.captureTimeUs += clock.getOffsetUs();
       admitDatagram(datagram, Math.min(datagram.captureTimeUs, backlogStartUs), inventory);
@@ -243,9 +239,7 @@ final class Intake implements AdmissionSink {
     }
     message.writeTo(messages);
     lastExportTimeMs = Math.max(lastExportTimeMs, message.getExportTimeMs());
-    if (message.getExportTimeMs() >= minVotingTimeMs) {
-      clock.recordAdmission(message);
-    }
+    clock.recordAdmission(message, hasBacklog);
     if (message.getUndecodedBytes() > 0) {
       problems.reportProblem(message.getExporter(), "no_template", "its data has no template yet");
     }

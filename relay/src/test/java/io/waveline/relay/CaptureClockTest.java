@@ -31,7 +31,8 @@ class CaptureClockTest {
       clock.recordAdmission(
           new FlowMessageWriter()
               .start(IpAddress.ofIpv4(tick % 20), 0, tick, exportTimeMs)
-              .finish());
+              .finish(),
+          /* mayHaveWaited= */ false);
     }
 
     assertThat(clock.getOffsetUs() - trueOffsetUs).isBetween(-20_000L, 20_000L);

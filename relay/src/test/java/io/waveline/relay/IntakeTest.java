@@ -219,6 +219,25 @@ class IntakeTest {
     assertThat(recordCount).isEqualTo(48);
   }
 
+  /** A datagram that waited for 4 s is nearer to a clock that is 6 s behind. */
+  @Test
+  void datagramsThatWaitedBrieflyConfirmNoSmallBackwardStep() {
+    Intake intake = createIntake(0, null);
+    ExportEncoder exporter = createExporter(SWITCH);
+    exportRecords(intake, exporter, 5, 0);
+    exportRecords(intake, exporter, 12, -6_000_000);
+    block.setEarliestArrivalUs(monotonicUs);
+    exportRecord(exporter, START_US + monotonicUs);
+    monotonicUs += 4_000_000;
+    processBlock(intake, -6_000_000);
+    block.setEarliestArrivalUs(Long.MAX_VALUE);
+
+    exportRecords(intake, exporter, 30, -6_000_000);
+
+    assertThat(backwardStepCount).isZero();
+    assertThat(recordCount).isEqualTo(48);
+  }
+
   @Test
   void blamesNoExporterForItsOwnPause() {
     Intake intake = createIntake(0, null);

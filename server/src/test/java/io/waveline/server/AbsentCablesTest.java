@@ -94,6 +94,24 @@ class AbsentCablesTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "last-2", message = "link of the drain")
+  void drainFollowsAMovedCableThatReturnsUnderAnotherId() throws Exception {
+    String otherRows = "m0,s0,11,s1,11 m2,s0,13,s1,13";
+    requestDrain();
+    loadRows(otherRows);
+    loadRows(otherRows + " m1,s0,40,s1,40");
+    loadRows(otherRows);
+
+    loadRows(otherRows + " m9,s0,40,s1,40");
+
+    DrainTarget target = query(state -> state.getDrains().findDrain("d").orElseThrow().target());
+    Topology topology = node.loadTopology();
+    assertThat(target.findLink(topology))
+        .as("link of the drain")
+        .isEqualTo(topology.findLink("m9"));
+  }
+
+  @Test
   void maintenanceStaysWithACableWhoseIdIsTakenDuringItsAbsence() throws Exception {
     startMaintenance();
 

@@ -79,13 +79,16 @@ class PastMonitoringTest {
     }
   }
 
-  /** Repeats a request that a slow machine answers before it has loaded the verdict. */
+  /**
+   * Repeats a request for the present that a slow machine answers before it has loaded the verdict.
+   */
   private JsonNode getMonitoring(String query) throws Exception {
     AtomicReference<JsonNode> answer = new AtomicReference<>();
     TestCluster.waitUntil(
         () -> {
           answer.set(cluster.getLines("monitoring" + query).getFirst());
-          return !answer.get().at("/gaps/0/cause").asString("").equals("verdict_unavailable");
+          return !query.isEmpty()
+              || !answer.get().at("/gaps/0/cause").asString("").equals("verdict_unavailable");
         });
     return answer.get();
   }
