@@ -43,6 +43,7 @@ final class AlarmAnnotator {
                         link, DrainObserver.MIN_QUIET_WINDOW_COUNT),
             isNamed.or(observation::isUnobserved),
             isNamed,
+            lifecycle::isImpairedInMaintenance,
             cables::findProof);
     loads =
         new LinkLoads.Measurements(

@@ -69,6 +69,7 @@ final class DrainLoads {
     routing = observation.context().routing();
     topology = routing.getTopology();
     unknownLoadSwitches = observation.capacities().copyUnknownLoadSwitches();
+    markUnexportedSwitches();
     outsideHosts = observation.outsideFlows().findHosts();
     int unseenHostCount = 0;
     boolean mayBeUnseen =
@@ -267,6 +268,29 @@ final class DrainLoads {
         && !observation.capacities().isSpeedOverstated(link)
         && observation.coverage().isComplete()
         && observation.coverage().isCovered(link);
+  }
+
+  /**
+   * If one switch of a host exports, no record of an upper switch counts as the host's load. What
+   * the host sends to a switch that does not export is then unknown.
+   */
+  private void markUnexportedSwitches() {
+    FabricLayout layout = FabricLayout.of(topology);
+    BitSet visitedGroups = new BitSet();
+    for (int host = topology.getSwitchCount();
+        topology.hasMultihomedHosts() && host < topology.getDeviceCount();
+        host++) {
+      int group = topology.getAttachmentGroup(host);
+      if (group >= topology.getSwitchCount() && !visitedGroups.get(group)) {
+        visitedGroups.set(group);
+        int[] racks = topology.listAttachedSwitches(host);
+        if (Arrays.stream(racks).anyMatch(layout::isExporting)) {
+          Arrays.stream(racks)
+              .filter(rack -> !layout.isExporting(rack))
+              .forEach(unknownLoadSwitches::set);
+        }
+      }
+    }
   }
 
   /** The hosts of a switch that is silent during its maintenance may still send. */

@@ -28,12 +28,15 @@ final class ReservedLinks {
    * @param isDoubted selects the links that may work, but have an alarm or an advisory, are in
    *     maintenance or have unknown routes
    * @param isNamed selects those of them that have an alarm or an advisory
+   * @param isHarmUnknown selects the named links whose harm maintenance keeps from being counted,
+   *     so that one that seems to be down may be a blackhole
    * @param findProof gives, for a redundant cable, what shows that it works
    */
   record LinkStates(
       IntPredicate isDown,
       IntPredicate isDoubted,
       IntPredicate isNamed,
+      IntPredicate isHarmUnknown,
       IntFunction<Proof> findProof) {}
 
   /** Bounds the memory of the cached projections. */
@@ -201,7 +204,8 @@ final class ReservedLinks {
       int link, BitSet absentLinks, BitSet unavailableLinks) {
     int[] siblings =
         Arrays.stream(topology.listRedundantLinks(link))
-            .filter(cable -> cable != link && !absentLinks.get(cable))
+            .filter(cable -> cable != link)
+            .filter(cable -> !absentLinks.get(cable) || states.isHarmUnknown.test(cable))
             .filter(cable -> !unavailableLinks.get(cable) || states.isNamed.test(cable))
             .toArray();
     return siblings.length > 0

@@ -431,6 +431,44 @@ class DrainSafetyTest {
 
   @Test
   void refusesTheLastHealthyMemberBesideAGrantedAndAnImpairedOne() {
+    Topology topology = buildBundlesOfThree();
+    ReservedLinks reservedLinks =
+        createReservedLinks(
+            createRouting(topology),
+            link -> link == topology.findLink("r0-s0-0"),
+            createSteadyLoads(_ -> 0.05));
+
+    reservedLinks.reserveLink(topology.findLink("r0-s0-1"));
+
+    assertThat(reservedLinks.assessDrain(topology.findLink("r0-s0-2")).reason())
+        .contains("its impaired sibling r0-s0-0");
+  }
+
+  /** The impaired member has no records, so it counts as down. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void refusesTheLastHealthyMemberWhileTheHarmOfItsSiblingIsUnknown(
+      boolean isHarmUnknown, boolean isSafe) {
+    Topology topology = buildBundlesOfThree();
+    IntPredicate isImpaired = link -> link == topology.findLink("r0-s0-0");
+    ReservedLinks reservedLinks =
+        new ReservedLinks(
+            createRouting(topology),
+            createSteadyLoads(_ -> 0.05),
+            new ReservedLinks.LinkStates(
+                isImpaired,
+                isImpaired,
+                isImpaired,
+                isImpaired.and(_ -> isHarmUnknown),
+                _ -> CableUse.Proof.CABLE));
+    assertThat(reservedLinks.assessDrain(topology.findLink("r0-s0-1")).isSafe()).isTrue();
+
+    reservedLinks.reserveLink(topology.findLink("r0-s0-1"));
+
+    assertThat(reservedLinks.assessDrain(topology.findLink("r0-s0-2")).isSafe()).isEqualTo(isSafe);
+  }
+
+  private static Topology buildBundlesOfThree() {
     TopologyBuilder builder = buildLeafSpine(0);
     for (int spine = 0; spine < 3; spine++) {
       builder.addDevice(createSwitch("s" + spine));
@@ -447,17 +485,7 @@ class DrainSafetyTest {
                 .withBundles(200 + spine, 200 + rack));
       }
     }
-    Topology topology = builder.build();
-    ReservedLinks reservedLinks =
-        createReservedLinks(
-            createRouting(topology),
-            link -> link == topology.findLink("r0-s0-0"),
-            createSteadyLoads(_ -> 0.05));
-
-    reservedLinks.reserveLink(topology.findLink("r0-s0-1"));
-
-    assertThat(reservedLinks.assessDrain(topology.findLink("r0-s0-2")).reason())
-        .contains("its impaired sibling r0-s0-0");
+    return builder.build();
   }
 
   private static ReservedLinks createReservedLinks(
@@ -466,7 +494,7 @@ class DrainSafetyTest {
         routing,
         loads,
         new ReservedLinks.LinkStates(
-            _ -> false, isImpaired, isImpaired, _ -> CableUse.Proof.CABLE));
+            _ -> false, isImpaired, isImpaired, _ -> false, _ -> CableUse.Proof.CABLE));
   }
 
   private static Topology buildThreeTiers(int coreLinkCount) {

@@ -215,15 +215,7 @@ final class DrainGrantPropertyTest {
   void countsTheLoadOfAHostOnItsActiveSwitch(
       double utilization, boolean reportsIngress, boolean isOutside, Drain.State expectedState) {
     fabric = new RandomFabric(createRandom(1), 1, new RandomFabric.Cabling(1, false, true, true));
-    Node rack = fabric.racks.getLast();
-    fabric.demands.removeIf(
-        demand ->
-            !demand.source().trunks.getFirst().upper.equals(rack)
-                || !demand.destination().trunks.getFirst().upper.equals(fabric.racks.getFirst()));
-    double gbps = fabric.demands.stream().mapToDouble(RandomFabric.Demand::gbps).sum();
-    List<Trunk> uplinks = rack.trunks.stream().filter(trunk -> trunk.upper.tier > 1).toList();
-    fabric.cables.forEach(cable -> cable.trunk().speedGbps = 4 * gbps);
-    uplinks.forEach(trunk -> trunk.speedGbps = gbps / uplinks.size() / utilization);
+    List<Trunk> uplinks = loadUplinks(fabric.racks.getLast(), utilization);
     run = new DrainRun(fabric, createRandom(-1), SamplingMode.FLOW, 2);
     run.reportsUpperIngress = reportsIngress;
     if (isOutside) {
@@ -238,6 +230,47 @@ final class DrainGrantPropertyTest {
     assertThat(findHarm(cable, 1).isEmpty()).isEqualTo(expectedState == Drain.State.GRANTED);
     assertThat(drain.state()).as(drain.detail()).isEqualTo(expectedState);
     assertThat(drain.detail()).contains("% load");
+  }
+
+  /** The records of tier 2 count as repetitions of records that the standby switch never has. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noGrantFillsAnUplinkIfOnlyTheStandbySwitchExports(boolean reportsIngress) {
+    fabric = new RandomFabric(createRandom(1), 1, new RandomFabric.Cabling(1, false, true, true));
+    Node standby = fabric.racks.getLast();
+    fabric.additionalExporters.add(standby);
+    fabric.demands.removeIf(demand -> !demand.source().trunks.getFirst().upper.equals(standby));
+    standby.trunks.stream()
+        .filter(trunk -> trunk.lower.tier == 0)
+        .forEach(trunk -> Collections.reverse(trunk.lower.trunks));
+    Node active = fabric.hosts.getLast().trunks.getFirst().upper;
+    Cable cable = loadUplinks(active, 0.9).getFirst().cables.getFirst();
+    // Without any record from a first exporter, the repetitions would count as load.
+    double gbps = 0.3 * fabric.demands.stream().mapToDouble(RandomFabric.Demand::gbps).sum();
+    fabric.demands.add(
+        new RandomFabric.Demand(fabric.hosts.getFirst(), fabric.hosts.getLast(), gbps));
+    run = new DrainRun(fabric, createRandom(-1), SamplingMode.FLOW, 2);
+    run.reportsUpperIngress = reportsIngress;
+    run.updateRoutes();
+    run.runWindows(12);
+
+    Drain drain = run.requestDrain(cable);
+
+    assertThat(findHarm(cable, 1)).isNotEmpty();
+    assertThat(drain.state()).as(drain.detail()).isEqualTo(Drain.State.REFUSED);
+  }
+
+  /** Keeps only the demands from {@code rack} to the first rack, and returns its uplinks. */
+  private List<Trunk> loadUplinks(Node rack, double utilization) {
+    fabric.demands.removeIf(
+        demand ->
+            !demand.source().trunks.getFirst().upper.equals(rack)
+                || !demand.destination().trunks.getFirst().upper.equals(fabric.racks.getFirst()));
+    double gbps = fabric.demands.stream().mapToDouble(RandomFabric.Demand::gbps).sum();
+    List<Trunk> uplinks = rack.trunks.stream().filter(trunk -> trunk.upper.tier > 1).toList();
+    fabric.cables.forEach(cable -> cable.trunk().speedGbps = 4 * gbps);
+    uplinks.forEach(trunk -> trunk.speedGbps = gbps / uplinks.size() / utilization);
+    return uplinks;
   }
 
   /** A host sends to a host of its standby switch, so those flows cross tier 2. */

@@ -91,6 +91,9 @@ final class RandomFabric {
   final List<Cable> cables = new ArrayList<>();
   final List<Demand> demands = new ArrayList<>();
 
+  /** The switches outside the exporting tier that have a sampling mode in the inventory. */
+  final List<Node> additionalExporters = new ArrayList<>();
+
   private final Random random;
   private final double bundleShare;
   private final Cabling cabling;
@@ -306,6 +309,7 @@ final class RandomFabric {
       SamplingMode mode, int samplingInterval, int exportTier, String nameSuffix) {
     TopologyBuilder builder = new TopologyBuilder();
     for (Node node : switches) {
+      boolean isExporting = node.tier == exportTier || additionalExporters.contains(node);
       builder.addDevice(
           new Device(
               node.name,
@@ -314,8 +318,8 @@ final class RandomFabric {
               node.getAddress(),
               EcmpHash.MURMUR3,
               node.index,
-              node.tier == exportTier ? mode : SamplingMode.NONE,
-              node.tier == exportTier ? samplingInterval : 0,
+              isExporting ? mode : SamplingMode.NONE,
+              isExporting ? samplingInterval : 0,
               true,
               true,
               true));

@@ -279,6 +279,13 @@ public final class Lifecycle {
         && !watchlist.describePorts(link, topology).isDown();
   }
 
+  /** Returns whether {@code link} is impaired, is in maintenance, and has no port that is down. */
+  public boolean isImpairedInMaintenance(int link) {
+    return isImpaired(link)
+        && observation.isExcluded(link)
+        && !watchlist.describePorts(link, topology).isDown();
+  }
+
   /** Returns whether {@code link} has an alarm, or an advisory with only {@code parallelLinks}. */
   public boolean isLocated(int link, IntStream parallelLinks) {
     BitSet allowedLinks = new BitSet();
