@@ -29,7 +29,8 @@ class GoldenDigestTest {
           Map.entry(11, "60f71cdde644f8d7176198425ee20783"),
           Map.entry(12, "20ceb94dde517e572ba89695622dbac5"),
           Map.entry(13, "98667a9b58884f525e091acccea0a53b"),
-          Map.entry(14, "f3bb4e1596c2eabdcf93dc3948ba25d2"));
+          Map.entry(14, "f3bb4e1596c2eabdcf93dc3948ba25d2"),
+          Map.entry(15, "245e749b87034950f31295d5be6d6c8d"));
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
