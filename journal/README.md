@@ -141,6 +141,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 
 ## Bugs
 
+- [absent-restore: the documented restore waits for an unreachable analyzer](bugs/absent-restore-waits-for-an-unreachable-analyzer.md)
 - [accuracy-1: cables were compared on records that were measured differently](bugs/accuracy-1-unlike-exporters.md)
 - [accuracy-10: a fault on a link under half full was dismissed as congestion](bugs/accuracy-10-half-full-link.md)
 - [accuracy-4, accuracy-5: under packet sampling, a full link raised a `blackhole` alarm](bugs/accuracy-4-full-link-as-blackhole.md)
@@ -149,6 +150,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [accuracy-9: with port counters, a slow NIC raised a `latency` alarm](bugs/accuracy-9-slow-stack-with-counters.md)
 - [An added member ended the wait for an absent holder](bugs/added-member-ends-wait-for-fragments.md)
 - [The advisory of a slow host ended and returned](bugs/advisory-ends-while-host-is-slow.md)
+- [advisory-followed-its-id: an advisory stayed on an id that had passed to a healthy cable](bugs/advisory-followed-its-id.md)
 - [A slow host's advisory hid later loss of its link](bugs/advisory-hides-later-loss.md)
 - [alarms-1: two brief stops of a rack switch raised an alarm on its only uplink](bugs/alarms-1-two-stops-blame-uplink.md)
 - [alarms-2: a second failing switch got link alarms in place of its advisory](bugs/alarms-2-second-failing-switch.md)
@@ -182,6 +184,10 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [detector C3: coverage ignored a lost rack's incast](bugs/c03-surge-of-a-lost-rack.md)
 - [detector C4: a counter for each template hid a part of the loss](bugs/c04-loss-with-template-counters.md)
 - [detector C4: unusual sequence numbers lowered coverage without any loss](bugs/c04-sets-and-template-counters.md)
+- [cables-1: under packet sampling, an inventory without hosts made every window fail](bugs/cables-1-inventory-without-hosts.md)
+- [cables-2: a wrong inventory erased the load from before a blackhole](bugs/cables-2-wrong-inventory-erased-load.md)
+- [cables-3: under packet sampling, a bundle's last healthy member is granted beside a blackhole in maintenance](bugs/cables-3-last-member-beside-a-maintained-blackhole.md)
+- [cables-4: an overloading drain is granted if only the hosts' standby switch is an exporter](bugs/cables-4-only-the-standby-switch-exports.md)
 - [Cached port counters undid the correction of overstated speeds](bugs/cached-port-counters.md)
 - [A new disk stayed unready while two live neighbours were unreachable](bugs/catch-up-across-cut-links.md)
 - [A new disk at its size limit lacked recent segments](bugs/catch-up-at-the-size-limit.md)
@@ -274,6 +280,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A window's digest depended on the timing of the localizer's threads](bugs/diagnostics-read-changing-alarms.md)
 - [`doctor --relay` passed a relay that had stopped working](bugs/doctor-passes-failed-relay.md)
 - [After a restore, a rack's last uplink was safe to drain](bugs/drain-advice-on-unknown-routes.md)
+- [Drain requests got no answer within 20 s under sFlow](bugs/drain-answer-after-20-seconds.md)
 - [The only next hop of a default route was safe to drain](bugs/drain-cuts-outside-route.md)
 - [drain-far-end: a drain was called safe although it filled the links at the other end](bugs/drain-far-end.md)
 - [W68: a drain filled the remaining uplink, which got an alarm](bugs/drain-fills-sibling.md)
@@ -324,6 +331,9 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [first-paced-flushes: paced flushes make a new cluster's third window incomplete](bugs/first-paced-flushes.md)
 - [A relay's first late messages went unreported](bugs/first-refusals-unreported.md)
 - [One flapping rack uplink stalled publication on the largest fabric](bugs/flapping-uplink.md)
+- [flush-jitter: timers with 2 s of jitter made a fifth of the windows incomplete without loss](bugs/flush-jitter.md)
+- [flushes-1: one late timer delayed the detection of every other missed flush](bugs/flushes-1-one-late-timer.md)
+- [flushes-2: simultaneous flushes across a window's end make it incomplete without loss](bugs/flushes-2-flushes-across-a-window-end.md)
 - [`alarms --follow` omitted the alarms of a cluster that was founded anew](bugs/follow-after-new-founding.md)
 - [A follower beside a cut-off leader answers for over 6 s](bugs/follower-answers-beyond-six-seconds.md)
 - [A feed could write a moved, new or renamed switch of another feed](bugs/former-feed-states-switch.md)
@@ -355,10 +365,16 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [history-3: a request stayed pending while no window was published](bugs/history-3-pending-forever.md)
 - [history-4: a flap ended the reservation of an unused grant (also routes-7)](bugs/history-4-flap-ends-grant.md)
 - [history-5: `/alarms/open` answered for a window that was not published](bugs/history-5-unpublished-window.md)
+- [history-6: a relay that pauses refuses punctual datagrams](bugs/history-6-paused-relay-refuses-punctual-datagrams.md)
 - [Detector A8 and W52: a host learned a fault that had no sudden onset](bugs/host-audits.md)
 - [A flapping cable of a busy host raised an alarm on a rack's uplink](bugs/host-cable-blames-uplink.md)
 - [Racks that sent for one window made every later window incomplete](bugs/idle-after-one-window.md)
 - [An idle relay made relays that were cut off together lose a backlog](bugs/idle-relay-uses-grace-period.md)
+- [ids-1: a drained cable that returned on another port was never found again](bugs/ids-1-drained-cable-returned-on-another-port.md)
+- [ids-2: replacing the switch of dual-homed hosts ended the maintenance of their cables](bugs/ids-2-replaced-switch-ended-maintenance.md)
+- [ids-3: the fix of history-6 made an overloaded relay time out](bugs/ids-3-overloaded-relay-timed-out.md)
+- [ids-4: datagrams that waited through a pause voted for a wrong clock](bugs/ids-4-waiting-datagrams-voted-for-a-wrong-clock.md)
+- [ids-5: renaming all devices while renumbering the links took 156 s](bugs/ids-5-slow-rename-of-a-large-fabric.md)
 - [`doctor` blamed the export for a faulty link's few flows](bugs/impaired-link-taken-for-stopped-export.md)
 - [All copies of an index in one site](bugs/index-in-one-site.md)
 - [ingest-1: after a restore, relays' spools were refused as late, in complete windows](bugs/ingest-1-spools-late-after-restore.md)
@@ -369,6 +385,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [ingest-6: sFlow sub-agents that share one counter make every window incomplete](bugs/ingest-6-shared-sflow-counter.md)
 - [ingest-7: NetFlow v9 behind a proxy loses its templates under reordering](bugs/ingest-7-reordering-behind-a-proxy.md)
 - [ingest-8: a cluster that was founded again refused relays' spools, in complete windows](bugs/ingest-8-spools-late-in-new-cluster.md)
+- [inlet-gap: after a gap, a Kafka backlog takes a punctual inlet for a fast one](bugs/inlet-gap-taken-for-a-fast-clock.md)
 - [inlets-1: an inlet that shares a fast clock with its switches makes a Kafka backlog lose the other inlets' records](bugs/inlets-1-fast-inlet-with-fast-switches.md)
 - [inlets-2: the queue of a fast sFlow inlet makes a Kafka backlog lose the other inlets' records](bugs/inlets-2-fast-sflow-inlet-after-write-stall.md)
 - [inlets-3: `analyze` of a topic's export refuses the second run of a rebooted sFlow agent](bugs/inlets-3-topic-export-without-lease-tokens.md)
@@ -417,12 +434,16 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [known-9: the records of a lagging Kafka topic were refused as late](bugs/known-9-lagging-kafka-topic.md)
 - [The status was `ok` while publication was 126 s behind](bugs/lagging-route-feed-status.md)
 - [Large cookies got 431, and an underscore in a receiver's host a wrong message (N8)](bugs/large-cookies-and-underscores.md)
+- [large-flush-gaps: racks that lost over 16 datagrams of every flush left windows complete](bugs/large-flush-gaps.md)
+- [last-1: a short wait in the relay's sockets voted for a backward step](bugs/last-1-short-wait-voted-for-a-backward-step.md)
+- [last-2: a drain keeps the former port of its cable](bugs/last-2-drain-keeps-its-former-port.md)
 - [last-second-cut: loss that began in a window's last second left it complete](bugs/last-second-cut.md)
 - [A restart's full tables left the prefixes of a late link event](bugs/late-event-leaves-prefixes.md)
 - [One late link event made the watermark overtake a backlog](bugs/late-event-overtakes-backlog.md)
 - [Late events of a flapping port postponed timely link events](bugs/late-flaps-postpone-events.md)
 - [One link event over 10 s out of order ended `routes derive --live` at every restart](bugs/late-link-event-ends-feed.md)
 - [A stream of late link events stopped the watermark of `routes derive --live`](bugs/late-link-event-stream.md)
+- [late-relay: a relay that starts during a short outage loses its first records](bugs/late-relay-after-a-short-outage.md)
 - [No alarm was delivered if only the leader could not reach a receiver](bugs/leader-cut-from-receiver.md)
 - [A leader that accepted no connections stopped publication](bugs/leader-without-inbound-connections.md)
 - [A burst of link events stopped the watermarks of `routes derive`](bugs/link-event-burst.md)
@@ -448,6 +469,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A fault on an untraceable path was reported as a slow rack switch](bugs/missing-switch-routes.md)
 - [A wrong seed or route copied a fault onto a healthy uplink (detector D2 to D4; partly fixed)](bugs/mistraced-uplinks.md)
 - [Three sFlow racks multiplied the load of all unsampled racks by 1,024](bugs/mixed-sampling-modes.md)
+- [mtu-and-offload: a host with a wrong MTU and an offload regression gets an alarm (open)](bugs/mtu-and-offload.md)
 - [A wrong MTU on one node paused publication repeatedly](bugs/mtu-mismatch.md)
 - [A mute that ended in a gap raised an alarm on a repaired link](bugs/mute-ends-in-a-gap.md)
 - [netflow-burst-restart: NetFlow v9 with bursts of loss and a restart gave complete windows](bugs/netflow-burst-restart.md)
@@ -460,6 +482,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A pair with a new member stayed unready after one lost disk](bugs/new-learner-blocks-pair.md)
 - [No analyzer started with a `noexec` temporary directory](bugs/noexec-temporary-directory.md)
 - [A nonstandard counter over several ports or domains looked like loss](bugs/nonstandard-counter-over-ports.md)
+- [odd-flush-timers: gaps between the flushes of a 7 s timer were undercounted](bugs/odd-flush-timers.md)
 - [One earlier odd record validated a stale template for all switches](bugs/odd-record-validates-template.md)
 - [oncall-1: a later fault made a right drain `not_helped`](bugs/oncall-1-later-fault-undoes-drain.md)
 - [oncall-2: a switch that stopped forwarding got healthy cables alarmed](bugs/oncall-2-dead-switch.md)
@@ -481,6 +504,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [operator-9: `WavelineRoutesUnknown` matched every healthy standby](bugs/operator-9-standby-fires-rule.md)
 - [operator-input-mistakes: four inputs were misread or refused unclearly](bugs/operator-input-mistakes.md)
 - [A voter of a former pair admitted an empty disk](bugs/outdated-voter-admits-empty-disk.md)
+- [outside-rack: a grant can fill the uplinks of a rack that does not export, and has outside addresses](bugs/outside-rack.md)
 - [oversized-request: a client that writes before it reads missed the answer 413](bugs/oversized-request.md)
 - [overstated-loss: an estimate of real loss can be too high](bugs/overstated-loss.md)
 - [partial-host-route: A route to a part of a host's prefix applied to the whole prefix](bugs/partial-host-route.md)
@@ -546,6 +570,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Reordered sFlow of two agents lowered coverage](bugs/reordered-sflow-of-two-agents.md)
 - [A repeated route POST brought back a replaced route](bugs/repeated-route-request.md)
 - [A repaired link's advisory stayed open, and the next fault got no event](bugs/repeated-slowdown.md)
+- [repeated-stops: three brief stops of a rack switch raise an alarm on its only uplink (open)](bugs/repeated-stops.md)
 - [After the upgrade from 236a423, repeated route lines replaced newer ones](bugs/repeats-after-first-release.md)
 - [The documented topology change refused an events file that the live feed had accepted](bugs/replace-refuses-events.md)
 - [After a restore, the tables of `routes derive --replace` were not recognized](bugs/replacing-tables-after-restore.md)
@@ -568,11 +593,14 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [retest-7: `members verify` kept failing after a restore with a lost blob](bugs/retest-7-verify-after-a-restore-with-lost-blobs.md)
 - [Retries to a rack without power counted as its lost records](bugs/retries-counted-as-lost-records.md)
 - [A switch that returned to the inventory had its former derived routes](bugs/returning-switch-keeps-routes.md)
+- [reused-address-taken-for-rename: a new device with a removed device's address passed for that device](bugs/reused-address-taken-for-rename.md)
+- [Rows of the limits that are open bugs](bugs/review-of-limits.md)
 - [Review of the tests replaced since a09a53a7](bugs/review-of-replaced-tests.md)
 - [Tests that became weaker after the module move](bugs/review-of-tests-after-the-module-move.md)
 - [Review of the tests that changed before the release](bugs/review-of-tests-before-the-release.md)
 - [Review of the tests and promises that changed for analysis version 13](bugs/review-of-tests-changed-for-version-13.md)
 - [The tests that were changed for analysis version 14](bugs/review-of-tests-changed-for-version-14.md)
+- [Review of the tests changed for analysis version 15](bugs/review-of-tests-changed-for-version-15.md)
 - [Review of the tests and promises that changed since a712c322](bugs/review-of-tests-changed-since-a712c322.md)
 - [The third site kept all shards after a cut had healed (cluster 26)](bugs/roles-after-a-healed-cut.md)
 - [A localizer that is slow from its start, and continual restarts](bugs/roles-and-timeouts.md)
@@ -603,12 +631,16 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [routes-8: all uplinks of a rack were granted before its first routes](bugs/routes-8-unstated-rack.md)
 - [routes-9: With `--full-tables`, a takeover made all routes unknown for good](bugs/routes-9-full-tables-stay-unknown.md)
 - [Routes were acknowledged before the backup was applied, and lost](bugs/routes-before-restore.md)
+- [sampled-blackhole-load: under packet sampling, a blackhole lowered the load of its drain](bugs/sampled-blackhole-lowered-usual-load.md)
 - [False alarms on healthy cables under packet sampling](bugs/sampled-false-alarms.md)
 - [A host's sFlow samples counted between its flow records](bugs/samples-between-slices.md)
 - [A backlog on lossy links between sites keeps publication behind](bugs/saturated-site-links.md)
 - [scheduled-maintenance: a grant ignored maintenance that was about to begin](bugs/scheduled-maintenance-ignored-by-grants.md)
+- [second-held-out: three of ten new kinds of event raise many false alarms](bugs/second-held-out-false-alarms.md)
 - [The founders of a grown cluster founded a second history](bugs/second-history-of-founders.md)
+- [second-outage: an outage during the wait for unknown senders got only the rest of that wait](bugs/second-outage-during-the-wait.md)
 - [second-redefinition: a stale copy won after two changes in 10 minutes](bugs/second-redefinition.md)
+- [sender-id-suffix: the cluster's status showed an internal suffix in a sender's id](bugs/sender-id-suffix.md)
 - [A dead relay stopped publication for a whole rolling restart](bugs/sender-timeouts-in-short-attempts.md)
 - [One lost datagram hid that an exporter numbers sets (detector C4)](bugs/set-numbering-after-loss.md)
 - [sFlow samples beside IPFIX turned host-link alarms into advisories](bugs/sflow-beside-flow-records.md)
@@ -633,6 +665,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [`WavelineRelaySilent` missed a relay that had received nothing since its start](bugs/silent-relay-rule.md)
 - [simulation-1848: a route feed never expired after a clock stepped back](bugs/simulation-1848-feed-timeout-after-a-clock-step.md)
 - [simulation-97: the wait for a route feed passed for an outage](bugs/simulation-97-feed-wait-taken-for-outage.md)
+- [skipped-seconds: recurring cuts of sources that send every 1.1 s leave windows complete](bugs/skipped-seconds.md)
 - [skipped-windows-blame-switches: every switch was silent in a skipped window](bugs/skipped-windows-blame-switches.md)
 - [A relay gradually adopted a clock step that it had rejected](bugs/slew-to-rejected-clock.md)
 - [A slow clock and a repeated batch took back a correct watermark](bugs/slow-clock-rewinds-routes.md)
@@ -640,6 +673,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A slow spool disk lost records](bugs/slow-spool-disk.md)
 - [The slower of two derived feeds lost a link event](bugs/slower-feed-loses-tied-event.md)
 - [small-flushes: the window after an outage of small flushes can be incomplete without loss](bugs/small-flushes-counted-after-an-outage.md)
+- [small-flushes: a lasting loss of a part of small NetFlow v9 flushes leaves windows complete](bugs/small-flushes.md)
 - [`analyze` did not start with `-Xmx256m`](bugs/small-heap-start.md)
 - [Cluster 13: a relay did not know of datagrams lost at its sockets](bugs/socket-drops.md)
 - [After a restart within a burst of link events, watermarks confirmed stale routes for minutes](bugs/split-burst-confirms-stale-routes.md)
@@ -650,12 +684,24 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A stalled spool disk stopped forwarding](bugs/stalled-spool-disk.md)
 - [Three wrong checks at the start of a node](bugs/start-up-checks.md)
 - [states-1: the outside traffic that dual-homed hosts send was divided like the routes toward them](bugs/states-1-sent-load-divided-like-routes.md)
+- [states-10: a drain moved to a sibling that returned with its former id](bugs/states-10-drain-moved-to-a-returned-sibling.md)
+- [states-11: a maintenance passed to the cable that took a removed cable's id](bugs/states-11-maintenance-passed-to-another-cable.md)
+- [states-12: a mute was lost if its cable took the id of another muted link](bugs/states-12-mute-lost-to-another-muted-id.md)
+- [states-13: past monitoring omits a muted link just after its rename (open)](bugs/states-13-past-monitoring-omits-a-renamed-mute.md)
+- [states-14: a shut-down bundle member or host cable was `healthy`](bugs/states-14-shut-down-cable-healthy.md)
+- [states-15: the healthy sibling of a partly blackholed host cable got the alarm](bugs/states-15-partial-blackhole-alarms-the-sibling.md)
+- [states-16: the alarm of a link that was drained during its maintenance did not end](bugs/states-16-alarm-outlasts-a-drain-in-maintenance.md)
+- [states-17: a blackholed cable that returned while its host was slow stayed `drained`](bugs/states-17-return-on-a-slow-host-stayed-drained.md)
+- [states-18: a quiet host's blackholed cable passes for drained](bugs/states-18-quiet-blackhole-passes-for-drained.md)
+- [states-19: two stops of an aggregation switch raise alarms on its healthy links](bugs/states-19-two-stops-of-an-aggregation-switch.md)
 - [states-2: a drain stayed marked as removed after its cable had returned](bugs/states-2-removed-mark-outlasted-the-return.md)
 - [states-3: two grants left a bundle only its blackholed member](bugs/states-3-two-grants-left-an-impaired-member.md)
 - [states-4: a blackhole that begins after the grant passes for a drain](bugs/states-4-blackhole-after-the-grant.md)
 - [states-5: a grant moves to its sibling if their ids are exchanged during a rolling upgrade](bugs/states-5-member-ids-exchanged-during-an-upgrade.md)
 - [states-6: a healthy cable inherits the alarm of a cable that is absent from the inventory](bugs/states-6-absent-cables-alarm-is-inherited.md)
 - [states-7: an idle standby cable passes for drained](bugs/states-7-idle-standby-passes-for-drained.md)
+- [states-8: the load of active/standby hosts was divided evenly among their switches](bugs/states-8-standby-load-divided-evenly.md)
+- [states-9: a grant and a maintenance left a bundle only its blackholed member](bugs/states-9-maintenance-left-a-blackhole.md)
 - [A step that the kernel always killed stopped publication](bugs/step-killed-every-time.md)
 - [A step that never ends, and figures that are not finite](bugs/step-that-never-ends.md)
 - [stress-1: one maintenance request a second stopped all publication](bugs/stress-1-maintenance-requests.md)
@@ -668,7 +714,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [stress-7: concurrent searches starved the analysis](bugs/stress-7-reads-starve-analysis.md)
 - [stress-8: sixteen overview requests ended a node](bugs/stress-8-overview-exhausts-heap.md)
 - [Frequent attempts kept a cut link in the tree (cluster 21)](bugs/suspicions-across-attempts.md)
-- [swapped-event-ports: an old event is described with another cable's ports (open)](bugs/swapped-event-ports.md)
+- [swapped-event-ports: an old event was described with another cable's ports](bugs/swapped-event-ports.md)
 - [After a restore, one route of a takeover stood for its whole table](bugs/takeover-route-before-its-table.md)
 - [Throttled processors were taken for overload](bugs/throttling-taken-for-overload.md)
 - [A clock that is behind delays the backlog of an outage](bugs/tied-clocks-after-an-outage.md)

@@ -95,7 +95,7 @@ class SaturatedSiteLinksTest {
     assertThat(result.minOwnerCount()).isEqualTo(NODE_COUNT);
   }
 
-  /** known-32 delays about one seed in six. Which ones changes with the size of any message. */
+  /** known-32 delays some seeds. Which ones changes with the size of any message. */
   @Test
   void publishesMostLargeBacklogsOverLinksThatDropThreeTenthsOfThePackets() {
     List<Result> results =
@@ -106,16 +106,22 @@ class SaturatedSiteLinksTest {
     assertThat(results)
         .allSatisfy(result -> assertThat(result.outcomes()).containsOnly(ACKED))
         .allSatisfy(result -> assertThat(result.minOwnerCount()).isEqualTo(NODE_COUNT))
+        .allSatisfy(result -> assertThat(result.unpublishedWindowCount()).isLessThanOrEqualTo(16))
         .filteredOn(result -> result.unpublishedWindowCount() <= 2)
         .hasSizeGreaterThanOrEqualTo(3);
   }
 
-  @Test
-  @ExpectedFailure(bug = "known-32", message = "unpublished windows after the outage")
-  void publishesEveryLargeBacklogOverLinksThatDropThreeTenthsOfThePackets() {
-    for (int seed = 1; seed <= 24; seed++) {
-      assertBacklogIsPublished(runOutage(seed, 0.3, HIGH_COPY_COUNT, /* isLive= */ false));
-    }
+  /**
+   * Seed 8 also loses an owner, seed 10 is the slowest of 32, and seed 13 lags before the outage.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 10, 13})
+  @ExpectedFailure(bug = "known-32", message = "unpublished windows")
+  void publishesEveryLargeBacklogOverLinksThatDropThreeTenthsOfThePackets(int seed) {
+    Result result = runOutage(seed, 0.3, HIGH_COPY_COUNT, /* isLive= */ false);
+
+    assertBacklogIsPublished(result);
+    assertThat(result.minOwnerCount()).isEqualTo(NODE_COUNT);
   }
 
   @Test
