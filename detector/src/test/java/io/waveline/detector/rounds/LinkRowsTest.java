@@ -40,6 +40,19 @@ class LinkRowsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 11, 40, 52})
+  void omitsTheLowZeroBitsThatAColumnHasInCommon(int shift) {
+    SplittableRandom random = new SplittableRandom(3);
+    long[] unshifted = random.longs(ROW_COUNT * LinkRows.STRIDE, 0, 16).toArray();
+    long[] shifted = Arrays.stream(unshifted).map(value -> value << shift).toArray();
+    byte[] encoding = encodeTable(shifted.clone());
+
+    assertThat(decodeTable(encoding)).isEqualTo(shifted);
+    int columnCount = Math.ceilDiv(ROW_COUNT, LinkRows.BLOCK_ROWS) * LinkRows.STRIDE;
+    assertThat(encoding).hasSizeLessThanOrEqualTo(encodeTable(unshifted).length + columnCount);
+  }
+
+  @ParameterizedTest
   @ValueSource(doubles = {0, 0.002, 0.5})
   void sendsDeferredColumnsOnlyForCandidates(double density) {
     SplittableRandom random = new SplittableRandom(2);
