@@ -1,7 +1,6 @@
 package io.waveline.coverage;
 
 import io.waveline.fabric.Topology;
-import io.waveline.fabric.forwarding.TransitSearch;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
@@ -71,12 +70,11 @@ public final class CoverageEstimator {
     MovedTraffic.removeMovedSources(context.topology(), states.getStates(), windowSecond);
     List<ActivityModel> exporters = new ArrayList<>(states.getStates().size());
     List<ExporterObservation> observations = new ArrayList<>(states.getStates().size());
-    TransitSearch transit = new TransitSearch(context.routing());
     for (ExporterState state : states.getStates()) {
       for (PeerGroup.Peer source : state.sources) {
         checkContinuity(source.model(), source.observation());
         source.model().learnOutageVolume(source.observation(), windowSecond);
-        locateSource(source.model(), source.observation(), context, transit);
+        locateSource(source.model(), source.observation(), context);
         exporters.add(source.model());
         observations.add(source.observation());
       }
@@ -156,15 +154,12 @@ public final class CoverageEstimator {
 
   /** A switch that the routes have left has no flows to export, so its silence is no loss. */
   private static void locateSource(
-      ActivityModel model,
-      ExporterObservation observation,
-      WindowContext context,
-      TransitSearch transit) {
+      ActivityModel model, ExporterObservation observation, WindowContext context) {
 
     observation.isInMaintenance = context.getMaintainedLinks().containsDevice(observation.device);
     boolean hasTail = observation.getTailSecond() < ActivityModel.WINDOW_SECONDS;
     if (observation.device != Topology.NONE && (hasTail || !model.wasRouted)) {
-      boolean isRouted = transit.isOnAnyPath(observation.device);
+      boolean isRouted = context.routing().isOnAnyPath(observation.device);
       observation.isDrained = model.wasRouted && !isRouted;
       model.wasRouted |= isRouted;
       if (observation.isDrained) {

@@ -4,7 +4,6 @@ import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.Observation;
 import io.waveline.fabric.Topology;
-import io.waveline.fabric.forwarding.TransitSearch;
 import io.waveline.window.WindowMaintenance;
 import io.waveline.window.drain.Drain;
 import io.waveline.window.drain.DrainObservation;
@@ -39,7 +38,6 @@ final class DrainObserver {
   private final CableUse cables;
   private final IntToLongFunction getOnsetMs;
   private final Detection detection;
-  private final TransitSearch transitSearch;
 
   /** {@code detection} is the result of {@code annotator}. {@code getOnsetMs} takes any link. */
   DrainObserver(
@@ -56,7 +54,6 @@ final class DrainObserver {
     this.annotator = annotator;
     this.detection = detection;
     topology = observation.getTopology();
-    transitSearch = new TransitSearch(observation.context().routing());
   }
 
   /** {@code scheduled} is the maintenance that begins while a new grant would be valid. */
@@ -249,7 +246,7 @@ final class DrainObserver {
     if (observation.unknownRoutes().containsLink(link)) {
       return Service.UNKNOWN;
     }
-    if (transitSearch.isDrained(link)) {
+    if (observation.context().routing().isDrained(link)) {
       return Service.OUT_OF_SERVICE;
     }
     if (!topology.isRedundantLink(link)) {

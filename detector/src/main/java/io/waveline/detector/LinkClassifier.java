@@ -9,7 +9,6 @@ import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.sensitivity.LinkRotation;
 import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.fabric.Topology;
-import io.waveline.fabric.forwarding.TransitSearch;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import io.waveline.window.verdict.Diagnostics.RecordCounts;
@@ -66,7 +65,6 @@ final class LinkClassifier {
       float[] expectedByGroup, float[] observedByGroup, BitSet unusualLinks) {}
 
   private final WindowContext context;
-  private final TransitSearch transitSearch;
   private final LinkRotation rotation;
   private final BitSet unusualLinks;
   private final Topology topology;
@@ -131,7 +129,6 @@ final class LinkClassifier {
     observedByGroup = sums.observedByGroup;
     unusualLinks = sums.unusualLinks;
     rotation = state.rotation();
-    transitSearch = new TransitSearch(context.routing());
     minExpectedCount =
         computeMinExpectedCount(topology.getDirectedLinkCount())
             * observation.counts().getTraceStride();
@@ -337,7 +334,7 @@ final class LinkClassifier {
   }
 
   private boolean isUnrouted(int link) {
-    return !context.routing().isRoutedEitherWay(link) || transitSearch.isDrained(link);
+    return !context.routing().isRoutedEitherWay(link) || context.routing().isDrained(link);
   }
 
   private @Nullable Cause findCauseWithUsualRecords(int link) {

@@ -19,9 +19,7 @@ public final class RoutingView {
   private final Forwarding forwarding;
   private final BitSet verifiedSwitches;
   private final MemberPredictor predictor;
-
-  /** Computed on first use, for the passes over all links. */
-  private volatile @Nullable BitSet routedLinks;
+  private final UsedLinks usedLinks;
 
   RoutingView(
       Topology topology,
@@ -30,7 +28,9 @@ public final class RoutingView {
       ContentHash digest,
       Forwarding forwarding,
       BitSet verifiedSwitches,
-      MemberPredictor predictor) {
+      MemberPredictor predictor,
+      UsedLinks usedLinks) {
+    this.usedLinks = usedLinks;
     this.predictor = predictor;
     this.verifiedSwitches = verifiedSwitches;
     this.topology = topology;
@@ -43,7 +43,7 @@ public final class RoutingView {
   /** Returns a view of the same routes in which {@code newPredictor} resolves opaque switches. */
   public RoutingView withPredictor(MemberPredictor newPredictor) {
     return new RoutingView(
-        topology, fromMs, toMs, digest, forwarding, verifiedSwitches, newPredictor);
+        topology, fromMs, toMs, digest, forwarding, verifiedSwitches, newPredictor, usedLinks);
   }
 
   /**
@@ -126,19 +126,33 @@ public final class RoutingView {
    */
   public boolean isRouted(int directedLink) {
     return topology.isHostLink(directedLink >> 1)
-        || getRoutedLinks().get(topology.getBundles().getLeader(directedLink));
+        || usedLinks.getRoutedLinks().get(topology.getBundles().getLeader(directedLink));
   }
 
-  private BitSet getRoutedLinks() {
-    BitSet links = routedLinks;
-    if (links == null) {
-      links = new BitSet(topology.getDirectedLinkCount());
-      for (DeviceTable table : forwarding.tables()) {
-        table.addRoutedLinks(links);
-      }
-      routedLinks = links;
+  /** Returns whether a path between two hosts includes the switch {@code device} at toMs. */
+  public boolean isOnAnyPath(int device) {
+    return forwarding.classes().getAttachedClasses(device).length > 0
+        || topology.listEgressLinks(device).anyMatch(link -> isLinkOnAnyPath(link ^ 1));
+  }
+
+  /** Like {@link #isOnAnyPath}, for one direction of a link between switches. */
+  public boolean isLinkOnAnyPath(int directedLink) {
+    return usedLinks.getCarryingLinks().get(topology.getBundles().getLeader(directedLink));
+  }
+
+  /**
+   * Returns whether known routes keep all traffic off {@code link}. A drain often withdraws one
+   * end's routes only, and the other end keeps a route that no traffic reaches.
+   */
+  public boolean isDrained(int link) {
+    if ((isRouted(2 * link) && isRouted(2 * link + 1))
+        || hasUnknownRoute(topology.getSourceDevice(2 * link))
+        || hasUnknownRoute(topology.getTargetDevice(2 * link))) {
+      return false;
     }
-    return links;
+    return isRoutedEitherWay(link)
+        ? !isLinkOnAnyPath(2 * link + (isRouted(2 * link) ? 0 : 1))
+        : !hasAnyRoute(link);
   }
 
   /**

@@ -17,6 +17,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles views for one topology, and keeps each switch's table from one view to the next. What it
@@ -37,6 +38,7 @@ final class ViewCompiler {
   private final Map<Prefix, Range> rangeByPrefix = new ConcurrentHashMap<>();
   private DestinationClasses classes;
   private FlatTablesBuilder flatBuilder;
+  private @Nullable UsedLinks usedLinks;
 
   /** The size at which the flat tables are rebuilt without garbage; 0 until they are filled. */
   private long maxFlatSizeBytes;
@@ -114,6 +116,9 @@ final class ViewCompiler {
       verifiedSwitches.set(device, switches[device].slot.verifiedSpans.contains(toMs));
       digests.writeLong(switches[device].digest + (verifiedSwitches.get(device) ? 1 : 0));
     }
+    if (usedLinks == null || !usedLinks.hasTables(classes, tables)) {
+      usedLinks = new UsedLinks(topology, classes, tables);
+    }
     return new RoutingView(
         topology,
         fromMs,
@@ -122,7 +127,8 @@ final class ViewCompiler {
         new Forwarding(
             classes, tables, flatBuilder.build(), hasCrc32Switch, latestFirstRouteMs, lagMembers),
         verifiedSwitches,
-        MemberPredictor.NONE);
+        MemberPredictor.NONE,
+        usedLinks);
   }
 
   private Set<Prefix> findDividingPrefixes(long fromMs, long toMs) {

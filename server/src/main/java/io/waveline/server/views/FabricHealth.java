@@ -3,7 +3,6 @@ package io.waveline.server.views;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
-import io.waveline.fabric.forwarding.TransitSearch;
 import io.waveline.server.monitoring.GapCause;
 import io.waveline.server.monitoring.Monitoring;
 import io.waveline.server.views.Health.State;
@@ -23,7 +22,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -44,7 +42,6 @@ public final class FabricHealth {
 
   private final Topology topology;
   private final @Nullable RoutingView routing;
-  private final @Nullable TransitSearch transitSearch;
   private final Health defaultHealth;
   private final MaintenanceHealth maintenance;
   private final Map<String, Health> healthByLink = new HashMap<>();
@@ -62,7 +59,6 @@ public final class FabricHealth {
   public FabricHealth(Topology topology, FabricSnapshot snapshot) {
     this.topology = topology;
     routing = snapshot.staleCause() == null ? snapshot.routing() : null;
-    transitSearch = routing == null ? null : new TransitSearch(routing);
     defaultHealth = createDefaultHealth(topology, snapshot);
     maintenance = new MaintenanceHealth(topology, snapshot.maintenance());
     for (AlarmEvent alarm : snapshot.openAlarms()) {
@@ -184,7 +180,7 @@ public final class FabricHealth {
       return false;
     }
     int link = routing.getTopology().findLink(linkId);
-    return link != Topology.NONE && Objects.requireNonNull(transitSearch).isDrained(link);
+    return link != Topology.NONE && routing.isDrained(link);
   }
 
   private static Health createDefaultHealth(Topology topology, FabricSnapshot snapshot) {

@@ -1,0 +1,121 @@
+package io.waveline.fabric.forwarding;
+
+import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directed links that the routes at the end of a view use; a bundle is represented by its
+ * leader. Each set is computed on first use, and shared by all views with the same tables.
+ * Thread-safe.
+ */
+final class UsedLinks {
+  private final Topology topology;
+  private final DestinationClasses classes;
+  private final DeviceTable[] tables;
+  private volatile @Nullable BitSet routedLinks;
+  private @Nullable BitSet carryingLinks;
+
+  UsedLinks(Topology topology, DestinationClasses classes, DeviceTable[] tables) {
+    this.topology = topology;
+    this.classes = classes;
+    this.tables = tables;
+  }
+
+  boolean hasTables(DestinationClasses otherClasses, DeviceTable[] otherTables) {
+    return classes.equals(otherClasses) && Arrays.equals(tables, otherTables);
+  }
+
+  /** Returns the links that are a next hop toward some host. */
+  BitSet getRoutedLinks() {
+    BitSet links = routedLinks;
+    if (links == null) {
+      links = new BitSet(topology.getDirectedLinkCount());
+      for (DeviceTable table : tables) {
+        table.addRoutedLinks(links);
+      }
+      routedLinks = links;
+    }
+    return links;
+  }
+
+  /** Returns the links that are on a path between two hosts. */
+  synchronized BitSet getCarryingLinks() {
+    if (carryingLinks == null) {
+      carryingLinks = findCarryingLinks();
+    }
+    return carryingLinks;
+  }
+
+  /**
+   * Propagates the destination classes from the switches with hosts along the routes. Such a switch
+   * is visited once. Any other is visited again when more classes reach it, which happens at most
+   * once for each hop of the longest path.
+   */
+  private BitSet findCarryingLinks() {
+    BitSet links = new BitSet(topology.getDirectedLinkCount());
+    ClassRanges[] forwardedClasses = new ClassRanges[tables.length];
+    BitSet hostSwitches = new BitSet();
+    IntArrayFIFOQueue queue = new IntArrayFIFOQueue();
+    for (int device = 0; device < tables.length; device++) {
+      int[] attachedClasses = classes.getAttachedClasses(device);
+      forwardedClasses[device] = ClassRanges.EMPTY;
+      if (attachedClasses.length > 0) {
+        forwardedClasses[device] = ClassRanges.createComplement(attachedClasses, classes.size());
+        hostSwitches.set(device);
+        queue.enqueue(device);
+      }
+    }
+    BitSet queuedSwitches = new BitSet();
+    while (!queue.isEmpty()) {
+      int device = queue.dequeueInt();
+      queuedSwitches.clear(device);
+      groupByTimeline(tables[device], forwardedClasses[device])
+          .forEach(
+              (timeline, bounds) -> {
+                ClassRanges ranges = new ClassRanges(bounds.toIntArray());
+                for (int link : timeline.getLatestGroup()) {
+                  if (link < 0) {
+                    continue;
+                  }
+                  links.set(link);
+                  int target = topology.getTargetDevice(link);
+                  if (!topology.isHost(target)
+                      && !hostSwitches.get(target)
+                      && !forwardedClasses[target].containsAll(ranges)) {
+                    forwardedClasses[target] = forwardedClasses[target].unite(ranges);
+                    if (!queuedSwitches.get(target)) {
+                      queuedSwitches.set(target);
+                      queue.enqueue(target);
+                    }
+                  }
+                }
+              });
+    }
+    return links;
+  }
+
+  /** Returns the bounds of the parts of {@code ranges} that each timeline of {@code table} has. */
+  private Map<GroupTimeline, IntArrayList> groupByTimeline(DeviceTable table, ClassRanges ranges) {
+    Map<GroupTimeline, IntArrayList> boundsByTimeline = new IdentityHashMap<>(2);
+    int[] starts = table.runStarts;
+    for (int index = 0; index < ranges.bounds.length; index += 2) {
+      int start = ranges.bounds[index];
+      int end = ranges.bounds[index + 1];
+      for (int run = SortedArrays.findFloorIndex(starts, start);
+          run < starts.length && starts[run] < end;
+          run++) {
+        ClassRanges.appendRange(
+            boundsByTimeline.computeIfAbsent(table.timelines[run], _ -> new IntArrayList()),
+            Math.max(start, starts[run]),
+            run + 1 < starts.length ? Math.min(end, starts[run + 1]) : end);
+      }
+    }
+    return boundsByTimeline;
+  }
+}
