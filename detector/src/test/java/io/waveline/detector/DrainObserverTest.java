@@ -3,7 +3,7 @@ package io.waveline.detector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.testing.ExpectedFailure;
-import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.window.Maintenance;
@@ -709,7 +709,7 @@ final class DrainObserverTest {
   }
 
   /** Applies a window as the control log does, without a budget or an expiry. */
-  private void advanceDrains(Localizer localizer) {
+  private void advanceDrains(InProcessStep localizer) {
     timeMs = localizer.getResult().verdict().window().endMs();
     List<DrainProgress> open = drains.stream().filter(drain -> drain.getState().isOpen()).toList();
     observations =

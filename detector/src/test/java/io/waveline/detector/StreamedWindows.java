@@ -1,7 +1,7 @@
 package io.waveline.detector;
 
 import io.waveline.detector.shard.CounterPool;
-import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.fabric.forwarding.RoutingHistory;
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 /** Runs steps as a cluster does: batches, models and routes arrive in a random order. */
 final class StreamedWindows {
   /** Gets the localizer of each finished step. */
-  Consumer<Localizer> stepListener = _ -> {};
+  Consumer<InProcessStep> stepListener = _ -> {};
 
   private final Random random = new Random(9);
 
@@ -34,8 +34,8 @@ final class StreamedWindows {
       RoutingHistory history,
       byte[] checkpoint,
       List<List<byte[]>> batchesByWorker) {
-    Localizer localizer =
-        new Localizer(truncateRoutes(context, history, 6), checkpoint, parallelism);
+    InProcessStep localizer =
+        new InProcessStep(truncateRoutes(context, history, 6), checkpoint, parallelism);
     List<WindowWorker> workers = new ArrayList<>();
     for (List<byte[]> batches : batchesByWorker) {
       WindowWorker worker =

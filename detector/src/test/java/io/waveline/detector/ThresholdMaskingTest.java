@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.scoring.ThresholdTables;
-import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.InProcessStep;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,7 +47,7 @@ class ThresholdMaskingTest {
 
   /** Returns the shift of each entry in the threshold table of the next window. */
   private List<Integer> listThresholdShifts() {
-    byte[] model = new Localizer(fabric.createContext(), fabric.checkpoint).getModel();
+    byte[] model = new InProcessStep(fabric.createContext(), fabric.checkpoint).getModel();
     return ThresholdTables.listShifts(CountQuery.decode(model).thresholds());
   }
 }

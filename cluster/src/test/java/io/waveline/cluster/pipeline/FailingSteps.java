@@ -2,7 +2,7 @@ package io.waveline.cluster.pipeline;
 
 import io.waveline.cluster.pipeline.node.StepFactory;
 import io.waveline.detector.shard.CounterPool;
-import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.runtime.Disk;
 import io.waveline.runtime.simulation.SimulatedMachine;
@@ -88,7 +88,7 @@ public final class FailingSteps {
     return new StepFactory() {
 
       @Override
-      public Localizer createLocalizer(
+      public InProcessStep createLocalizer(
           WindowContext context, byte[] checkpoint, Parallelism parallelism) {
         if (context.hasAllRoutes()) {
           preparedWindows.add(context.startMs());
@@ -107,7 +107,7 @@ public final class FailingSteps {
       }
 
       @Override
-      public void completeLocalizer(Localizer localizer, WindowContext context) {
+      public void completeLocalizer(InProcessStep localizer, WindowContext context) {
         preparedWindows.add(context.startMs());
         localizer.setContext(context);
       }

@@ -2,7 +2,7 @@ package io.waveline.cluster.simulation;
 
 import io.waveline.cluster.pipeline.node.StepFactory;
 import io.waveline.detector.shard.CounterPool;
-import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Parallelism;
@@ -20,13 +20,13 @@ record VersionedSteps(StepFactory delegate, int version) implements StepFactory 
   }
 
   @Override
-  public Localizer createLocalizer(
+  public InProcessStep createLocalizer(
       WindowContext context, byte[] checkpoint, Parallelism parallelism) {
     return delegate.createLocalizer(markContext(context), checkpoint, parallelism);
   }
 
   @Override
-  public void completeLocalizer(Localizer localizer, WindowContext context) {
+  public void completeLocalizer(InProcessStep localizer, WindowContext context) {
     localizer.setContext(markContext(context));
   }
 

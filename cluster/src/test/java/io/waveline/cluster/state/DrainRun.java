@@ -7,7 +7,7 @@ import io.waveline.cluster.state.RandomFabric.Trunk;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
 import io.waveline.detector.shard.CounterPool;
-import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Prefix;
@@ -203,7 +203,7 @@ final class DrainRun {
       WindowContext context =
           WindowContext.create(startMs, topology, previousTopology, history, settings)
               .withMaintenance(WindowMaintenance.selectPeriods(maintenance, startMs, settings));
-      Localizer localizer = new Localizer(context, checkpoint);
+      InProcessStep localizer = new InProcessStep(context, checkpoint);
       WindowWorker worker = new WindowWorker(context, pool);
       worker.setModel(localizer.getModel());
       for (int second = 0; second < 5; second++) {

@@ -2,7 +2,7 @@ package io.waveline.detector.offline;
 
 import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.detector.shard.CounterPool;
-import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.Summaries;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.detector.step.WindowWorker;
@@ -44,7 +44,7 @@ public final class WindowAnalyzer {
       byte[] previousCheckpoint,
       List<List<B>> batchesByWorker,
       BiConsumer<WindowWorker, B> addBatch) {
-    Localizer localizer = new Localizer(context, previousCheckpoint, parallelism, policy);
+    InProcessStep localizer = new InProcessStep(context, previousCheckpoint, parallelism, policy);
     List<WindowWorker> workers =
         parallelism.mapElements(
             batchesByWorker,

@@ -48,7 +48,7 @@ public final class PartitionLayout {
       rangeStarts[partitionCount + index] = links.furtherHostLinks().start();
       rangeStarts[2 * partitionCount + index] = links.switchLinks().start();
     }
-    for (int region = 0, end = 0; region < Math.max(1, topology.getRegionCount()); region++) {
+    for (int region = 0, end = 0; region <= topology.getRegionCount(); region++) {
       int start = end;
       while (end < topology.getSwitchCount() && topology.getRegionIndex(end) == region) {
         end++;
@@ -98,7 +98,10 @@ public final class PartitionLayout {
     return index % linkPartitions.size();
   }
 
-  /** The index of an exporter partition is that of its region in the topology. */
+  /**
+   * The index of an exporter partition is that of its region in the topology. The last partition
+   * has the exporters that are not in the inventory.
+   */
   public int getExporterPartitionCount() {
     return switchesByRegion.size();
   }
@@ -107,11 +110,11 @@ public final class PartitionLayout {
     return switchesByRegion.get(exporterPartition);
   }
 
-  /** An exporter that is no switch of the inventory, {@link Topology#NONE}, is in partition 0. */
+  /** {@code device} is a switch, or {@link Topology#NONE} for an unknown exporter. */
   public int findExporterPartition(int device) {
     int partition = 0;
-    while (device >= switchesByRegion.get(partition).end()
-        && partition + 1 < switchesByRegion.size()) {
+    while (partition + 1 < switchesByRegion.size()
+        && !switchesByRegion.get(partition).contains(device)) {
       partition++;
     }
     return partition;

@@ -93,7 +93,9 @@ public final class WindowWorker {
                     .getBuffer());
   }
 
-  /** Answers the queries of {@link Localizer#getQuery}, in their order or again from the first. */
+  /**
+   * Answers the queries of {@link InProcessStep#getQuery}, in their order or again from the first.
+   */
   public byte[] answer(byte[] query) {
     context.requireAllRoutes();
     BinaryReader reader = new BinaryReader(query);

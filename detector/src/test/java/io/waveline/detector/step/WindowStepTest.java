@@ -82,7 +82,7 @@ class WindowStepTest {
   void countsAgainWhenACopyWithMoreRecordsReplacesACountedOne() {
     byte[] decoded = createMessage(ExportProtocol.IPFIX, 0, 0, START_MS, 7, 3, 0);
     WindowContext context = FABRIC.createContext(0);
-    Localizer localizer = new Localizer(context, NO_CHECKPOINT);
+    InProcessStep localizer = new InProcessStep(context, NO_CHECKPOINT);
     WindowWorker worker = new WindowWorker(context, new CounterPool());
     worker.setModel(localizer.getModel());
     worker.addBatch(createMessage(ExportProtocol.IPFIX, 0, 0, START_MS, 7, 1, 100));
@@ -107,7 +107,7 @@ class WindowStepTest {
             createMessage(
                 ExportProtocol.IPFIX, 0, 0, context.startMs(), 7, 3, laterSequence == 7 ? 100 : 0),
             createMessage(ExportProtocol.IPFIX, 0, 0, context.startMs(), laterSequence, 5, 0));
-    Localizer localizer = new Localizer(context, checkpoint);
+    InProcessStep localizer = new InProcessStep(context, checkpoint);
     WindowWorker worker = new WindowWorker(context, new CounterPool());
     worker.setModel(localizer.getModel());
     worker.addBatch(messages.getFirst());
@@ -151,7 +151,7 @@ class WindowStepTest {
   void refusesCheckpointOfAnotherWindow() {
     byte[] checkpoint =
         WindowAnalyzer.analyze(FABRIC.createContext(0), NO_CHECKPOINT, List.of()).checkpoint();
-    assertThatThrownBy(() -> new Localizer(FABRIC.createContext(2), checkpoint))
+    assertThatThrownBy(() -> new InProcessStep(FABRIC.createContext(2), checkpoint))
         .hasMessageContaining("checkpoint ends at");
   }
 

@@ -3,7 +3,7 @@ package io.waveline.benchmarks;
 import com.sun.management.ThreadMXBean;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
@@ -74,7 +74,7 @@ public final class LocalizerBenchmark {
         startNs = THREADS.getCurrentThreadCpuTime();
         startBytes = THREADS.getCurrentThreadAllocatedBytes();
       }
-      Localizer localizer = new Localizer(contexts.get(index), checkpoint);
+      InProcessStep localizer = new InProcessStep(contexts.get(index), checkpoint);
       windows.get(index).answers.forEach(answer -> localizer.accept(List.of(answer)));
       WindowResult result = localizer.getResult();
       checkpoint = result.checkpoint();

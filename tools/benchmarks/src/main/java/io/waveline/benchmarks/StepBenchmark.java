@@ -3,7 +3,7 @@ package io.waveline.benchmarks;
 import io.waveline.benchmarks.LocalizerBenchmark.RecordedWindow;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
-import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.fabric.Topology;
@@ -85,7 +85,7 @@ public final class StepBenchmark {
     long startNs = getCpuTimeNs();
     LongArrayList roundTimesNs = new LongArrayList();
     WindowWorker worker = new WindowWorker(context, List.of(batch));
-    Localizer localizer = new Localizer(context, checkpoint);
+    InProcessStep localizer = new InProcessStep(context, checkpoint);
     while (!localizer.isDone()) {
       byte[] query = localizer.getQuery();
       long roundStartNs = getCpuTimeNs();

@@ -8,7 +8,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.shard.CounterPool;
-import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.Summaries;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.fabric.Topology;
@@ -106,7 +106,7 @@ class LocalizerShareTest {
           workerBytes = 0;
         }
         totalBytes -= THREADS.getCurrentThreadAllocatedBytes();
-        Localizer localizer = new Localizer(context, checkpoint);
+        InProcessStep localizer = new InProcessStep(context, checkpoint);
         byte[] model = localizer.getModel();
         workerBytes -= THREADS.getCurrentThreadAllocatedBytes();
         List<WindowWorker> workers = new ArrayList<>();

@@ -10,6 +10,7 @@ import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.WindowInputVersions;
 import io.waveline.common.Compression;
 import io.waveline.common.Windows;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.Localizer;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.storage.segment.SegmentContent;
@@ -64,7 +65,7 @@ final class StepRunner {
   private boolean hasFirstWindow = true;
 
   /** The next step, once it has decoded its checkpoint. That does not wait for the freeze. */
-  private @Nullable Localizer preparedStep;
+  private @Nullable InProcessStep preparedStep;
 
   /** Of the windows that have had no query, by their start. */
   private final Map<Long, CountRound> countRounds = new HashMap<>();
@@ -242,7 +243,7 @@ final class StepRunner {
   }
 
   /** Gives the step the rest of its window's routes. */
-  private void completeStep(Localizer step, WindowContext context) {
+  private void completeStep(InProcessStep step, WindowContext context) {
     if (context.hasAllRoutes()) {
       preparedStep = step;
       // If the routes are far ahead, most messages are still to come.
@@ -277,7 +278,7 @@ final class StepRunner {
   }
 
   private void startNextStep() {
-    Localizer step = preparedStep;
+    InProcessStep step = preparedStep;
     if (step == null || queue.isEmpty()) {
       return;
     }
@@ -290,7 +291,7 @@ final class StepRunner {
     loadNextContext(window.getStartMs() + Windows.LENGTH_MS);
   }
 
-  private void runRound(WindowCommit window, Localizer step) {
+  private void runRound(WindowCommit window, InProcessStep step) {
     if (step.isDone()) {
       finishStep(window, step.getResult());
       return;
@@ -323,7 +324,7 @@ final class StepRunner {
     nextInput = new InputCheckpoint(services.segments());
   }
 
-  private void acceptSummaries(WindowCommit window, Localizer step, List<byte[]> summaries) {
+  private void acceptSummaries(WindowCommit window, InProcessStep step, List<byte[]> summaries) {
     awaitingSummary = false;
     // In a backlog, the next window's counts travel while this one is concluded.
     if (roundCount > Localizer.LONGEST_ROUND && !queue.isEmpty()) {
@@ -348,7 +349,7 @@ final class StepRunner {
 
   /** A failure must not count as one of the step, or a drain could change the window's verdict. */
   private static List<DrainObservation> observeDrains(
-      Localizer step, List<DrainQuery> drains, WindowMaintenance scheduled) {
+      InProcessStep step, List<DrainQuery> drains, WindowMaintenance scheduled) {
     try {
       return step.isDone() ? step.observeDrains(drains, scheduled) : List.of();
     } catch (RuntimeException failure) {

@@ -1,7 +1,7 @@
 package io.waveline.cluster.pipeline.node;
 
 import io.waveline.detector.shard.CounterPool;
-import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
@@ -10,13 +10,13 @@ import io.waveline.window.WindowContext;
 public interface StepFactory {
   StepFactory DEFAULT = new StepFactory() {};
 
-  default Localizer createLocalizer(
+  default InProcessStep createLocalizer(
       WindowContext context, byte[] checkpoint, Parallelism parallelism) {
-    return new Localizer(context, checkpoint, parallelism);
+    return new InProcessStep(context, checkpoint, parallelism);
   }
 
   /** Replaces the partial context that {@code localizer} was created with. */
-  default void completeLocalizer(Localizer localizer, WindowContext context) {
+  default void completeLocalizer(InProcessStep localizer, WindowContext context) {
     localizer.setContext(context);
   }
 

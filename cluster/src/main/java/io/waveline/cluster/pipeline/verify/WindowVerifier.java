@@ -5,7 +5,7 @@ import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.verify.Verification.Status;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.Compression;
-import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.runtime.EventLoop;
@@ -124,7 +124,7 @@ public final class WindowVerifier {
     }
 
     private WindowResult runStep(WindowContext context) {
-      Localizer localizer =
+      InProcessStep localizer =
           services
               .stepFactory()
               .createLocalizer(
