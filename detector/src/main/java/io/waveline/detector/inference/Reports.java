@@ -195,10 +195,11 @@ public final class Reports {
             .max()
             .orElse(0);
     return new Details(
-        links,
-        Rounding.roundFigure(threshold),
-        observation.isWarmingUp() ? 0 : Rounding.roundFigure(maxScore),
-        diagnostics);
+            links,
+            Rounding.roundFigure(threshold),
+            observation.isWarmingUp() ? 0 : Rounding.roundFigure(maxScore),
+            diagnostics)
+        .withWork(observation.budget().listWork());
   }
 
   private LinkExplanation markUnverifiedPosition(LinkExplanation explanation) {

@@ -2,6 +2,7 @@ package io.waveline.detector.observation;
 
 import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.baseline.NullModel;
+import io.waveline.detector.budget.WorkBudget;
 import io.waveline.detector.exporters.SliceLatencies;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.scoring.PeerModel;
@@ -37,7 +38,8 @@ public record Observation(
     Capacities capacities,
     SliceLatencies sliceLatencies,
     boolean isWarmingUp,
-    Parallelism parallelism)
+    Parallelism parallelism,
+    WorkBudget budget)
     implements LinkView {
   private static final double MIN_EVIDENCE_SHARE = 0.25;
 
