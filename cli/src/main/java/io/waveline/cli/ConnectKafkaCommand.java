@@ -6,7 +6,6 @@ import io.waveline.connectors.kafka.KafkaConnector;
 import io.waveline.server.http.MetricsServer;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -30,7 +29,7 @@ final class ConnectKafkaCommand implements Callable<Integer> {
     KafkaConfig config = Yaml.readFile(configFile, KafkaConfig.class);
     KafkaConnector connector = new KafkaConnector(config, configFile);
     try (var _ =
-        new MetricsServer(config.httpListen(), connector::collectMetrics, Optional::empty)) {
+        new MetricsServer(config.httpListen(), connector::collectMetrics, connector::findProblem)) {
       RelayCommand.closeOnShutdown(connector);
       connector.run();
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -43,6 +44,7 @@ final class ActiveSession {
   private final OutcomeCounts counts;
   private final TopicHead head;
   private final BacklogSeeker seeker;
+  private final TimestampCheck timestamps;
   private final String topicId;
   private final List<PendingPoint> pendingPoints = new ArrayList<>();
   private PartitionMerger merger;
@@ -53,6 +55,7 @@ final class ActiveSession {
   private long nextPointMs = lastActiveMs;
   private long nextProblemLogMs = lastActiveMs + PROBLEM_LOG_INTERVAL_MS;
   private boolean hasLoggedRefusal;
+  private volatile Optional<String> clockProblem = Optional.empty();
 
   ActiveSession(
       KafkaConfig config,
@@ -70,6 +73,7 @@ final class ActiveSession {
     head = new TopicHead(admin, consumer.assignment(), settings);
     forwarder.setLiveWatermarkSource(head::pollLiveWatermarkMs);
     seeker = new BacklogSeeker(consumer);
+    timestamps = new TimestampCheck(consumer, admin, config.topic());
     startMerger(start.offsets(), start.releasedUs());
     topicId = start.topicId();
     latestPoint = createPoint(start.offsets());
@@ -79,12 +83,7 @@ final class ActiveSession {
   void processRecords(Iterable<ConsumerRecord<byte[], byte[]>> records) {
     long maxTimeUs = 1000 * (System.currentTimeMillis() + settings.allowedClockOffsetMs());
     for (ConsumerRecord<byte[], byte[]> record : records) {
-      long appendUs =
-          record.timestampType() == TimestampType.LOG_APPEND_TIME
-              ? 1000 * record.timestamp()
-              : AppendClock.UNKNOWN;
-      merger.addRecord(
-          record.partition(), record.offset(), decodeRecord(record, maxTimeUs), appendUs);
+      addRecord(record, maxTimeUs);
     }
     boolean isProbeDue = getMonotonicMs() >= nextProbeMs;
     if (isProbeDue) {
@@ -93,22 +92,22 @@ final class ActiveSession {
     }
     if (forwarder.isReady()) {
       merger.setHistoryId(forwarder.getExporters().former().historyId());
-      int discardedCount = merger.releaseDatagrams(forwarder::forwardDatagram);
-      if (discardedCount > 0) {
-        counts.add(Refusal.Reason.CLOCK_OFFSET.getLabel(), discardedCount, 0);
-        LOGGER.warn(
-            "skipped {} records whose time_received is ahead of their export time, their append time or the records after them",
-            discardedCount);
-      }
+      merger.releaseDatagrams(forwarder::forwardDatagram);
       if (isProbeDue) {
         runPeriodicWork(nextProbeMs - PROBE_INTERVAL_MS);
       }
     }
-    Map<Boolean, List<TopicPartition>> partitionsByFullness =
+    Map<Boolean, List<TopicPartition>> partitionsByPause =
         consumer.assignment().stream()
-            .collect(Collectors.partitioningBy(partition -> merger.isFull(partition.partition())));
-    consumer.pause(partitionsByFullness.get(true));
-    consumer.resume(partitionsByFullness.get(false));
+            .collect(
+                Collectors.partitioningBy(partition -> merger.isPaused(partition.partition())));
+    consumer.pause(partitionsByPause.get(true));
+    consumer.resume(partitionsByPause.get(false));
+  }
+
+  /** Any thread may call it. */
+  Optional<String> findProblem() {
+    return clockProblem;
   }
 
   private void startMerger(Map<Integer, Long> offsets, long releasedUs) {
@@ -149,6 +148,7 @@ final class ActiveSession {
       lastActiveMs = probeTimeMs;
     } else if (probeTimeMs - lastActiveMs
         >= (IDLE_TIMEOUTS_BEFORE_FLUSH - 1) * settings.reorderToleranceMs()) {
+      merger.flushDatagrams(forwarder::forwardDatagram);
       forwarder.flushWindows();
     }
     if (probeTimeMs >= nextPointMs) {
@@ -156,10 +156,12 @@ final class ActiveSession {
       addPendingPoint();
     }
     storeResolvedPoint();
+    clockProblem = merger.findClockProblem();
     if (probeTimeMs >= nextProblemLogMs) {
       nextProblemLogMs = probeTimeMs + PROBLEM_LOG_INTERVAL_MS;
       hasLoggedRefusal = false;
       forwarder.logProblems();
+      clockProblem.ifPresent(LOGGER::warn);
     }
   }
 
@@ -200,12 +202,29 @@ final class ActiveSession {
     }
   }
 
+  private void addRecord(ConsumerRecord<byte[], byte[]> record, long maxTimeUs) {
+    Datagram datagram = decodeRecord(record, maxTimeUs);
+    if (datagram == null) {
+      merger.skipRecord(record.partition(), record.offset());
+      return;
+    }
+    boolean hasAppendTime = record.timestampType() == TimestampType.LOG_APPEND_TIME;
+    if (head.recordTimes(record.timestamp(), datagram.captureTimeUs / 1000) && !hasAppendTime) {
+      timestamps.requireAppendTimes(head.getRecentMs(), getMonotonicMs());
+    }
+    // A recorded topic has one producer, which writes in the order of capture.
+    long appendUs = hasAppendTime ? 1000 * record.timestamp() : datagram.captureTimeUs;
+    if (!merger.addRecord(record.partition(), record.offset(), datagram, appendUs)) {
+      refuseRecord(
+          record, Refusal.Reason.CLOCK_OFFSET, "its time_received is ahead of its append time");
+    }
+  }
+
   private @Nullable Datagram decodeRecord(ConsumerRecord<byte[], byte[]> record, long maxTimeUs) {
     try {
       Datagram datagram =
           RawFlows.decodeDatagram(Objects.requireNonNullElseGet(record.value(), () -> new byte[0]));
       if (datagram.captureTimeUs <= maxTimeUs) {
-        head.recordTimes(record.timestamp(), datagram.captureTimeUs / 1000);
         return datagram;
       }
       refuseRecord(

@@ -3,16 +3,18 @@ package io.waveline.connectors.kafka;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores a group's progress in its state topic, and then as committed offsets. The state topic
- * decides where to resume, unless an operator has reset the offsets.
+ * Stores a group's progress in its state topic, and as committed offsets. The state topic decides
+ * where to resume, unless it is unavailable or an operator has reset the offsets.
  */
 final class GroupProgress {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupProgress.class);
@@ -23,8 +25,14 @@ final class GroupProgress {
   private final KafkaConfig config;
   private final KafkaConsumer<?, ?> consumer;
   private final StateTopic stateTopic;
+  private final StateWriter stateWriter;
 
-  GroupProgress(KafkaConfig config, KafkaConsumer<?, ?> consumer, StateTopic stateTopic) {
+  GroupProgress(
+      KafkaConfig config,
+      KafkaConsumer<?, ?> consumer,
+      StateTopic stateTopic,
+      StateWriter stateWriter) {
+    this.stateWriter = stateWriter;
     this.config = config;
     this.consumer = consumer;
     this.stateTopic = stateTopic;
@@ -32,10 +40,11 @@ final class GroupProgress {
 
   /** Moves the consumer to the point from which nothing is lost, and returns that point. */
   ResumePoint seekToResumePoint() {
-    ResumePoint saved = stateTopic.readLatest().orElse(ResumePoint.NONE);
+    Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(consumer.assignment());
+    boolean hasCommits = commits.values().stream().anyMatch(Objects::nonNull);
+    ResumePoint saved = readSavedPoint(hasCommits);
     String topicId = stateTopic.fetchTopicId(config.topic());
     boolean isSameTopic = saved.topicId().isEmpty() || saved.topicId().equals(topicId);
-    Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(consumer.assignment());
     for (TopicPartition partition : consumer.assignment()) {
       OffsetAndMetadata commit = commits.get(partition);
       Long savedOffset = isSameTopic ? saved.offsets().get(partition.partition()) : null;
@@ -44,7 +53,9 @@ final class GroupProgress {
         consumer.seek(partition, savedOffset);
       } else if (commit != null && (isSameTopic || isReset)) {
         consumer.seek(partition, commit.offset());
-      } else if (saved.offsets().isEmpty() && config.start() != KafkaConfig.Start.EARLIEST) {
+      } else if (saved.offsets().isEmpty()
+          && !hasCommits
+          && config.start() != KafkaConfig.Start.EARLIEST) {
         consumer.seekToEnd(List.of(partition));
       } else {
         consumer.seekToBeginning(List.of(partition));
@@ -56,12 +67,32 @@ final class GroupProgress {
     return saved.moveTo(offsets, topicId);
   }
 
+  private ResumePoint readSavedPoint(boolean hasCommits) {
+    int replicaCount =
+        consumer.partitionsFor(config.topic()).stream()
+            .mapToInt(info -> info.replicas().length)
+            .max()
+            .orElse(1);
+    try {
+      return stateTopic.readLatest(replicaCount).orElse(ResumePoint.NONE);
+    } catch (RetriableException failure) {
+      if (!hasCommits) {
+        throw failure;
+      }
+      LOGGER.warn(
+          "resuming from the committed offsets without the switches' templates, because the state topic {} cannot be read: {}",
+          stateTopic.getName(),
+          failure.getMessage());
+      return ResumePoint.NONE;
+    }
+  }
+
   /**
    * A former owner may store an older point afterwards. That only repeats records, which the
    * cluster counts once.
    */
   void storePoint(ResumePoint point) {
-    stateTopic.writePoint(point);
+    stateWriter.submitPoint(point);
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     point
         .offsets()

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -66,7 +67,9 @@ public final class KafkaConnector implements Closeable {
   private final Path configFile;
   private final OutcomeCounts counts = new OutcomeCounts();
   private final CountDownLatch stopped = new CountDownLatch(1);
-  private @Nullable ActiveSession session;
+  private volatile @Nullable ActiveSession session;
+  private volatile @Nullable StateWriter stateWriter;
+  private volatile @Nullable String resumeProblem;
   private volatile @Nullable DatagramForwarder forwarder;
   private volatile long latestCaptureMs;
   private volatile boolean isClosed;
@@ -81,12 +84,18 @@ public final class KafkaConnector implements Closeable {
     Map<String, Object> properties = config.loadClientProperties(configFile);
     try (ClusterClient client = config.openClient(configFile);
         SystemRuntime runtime = new SystemRuntime("kafka", 1, client.getCredentials());
-        StateTopic stateTopic = new StateTopic(config.resolveGroupId() + "-state", properties)) {
+        StateTopic stateTopic = new StateTopic(config.resolveGroupId() + "-state", properties);
+        StateWriter writer = new StateWriter(stateTopic)) {
+      stateWriter = writer;
       KafkaConsumer<byte[], byte[]> consumer = createConsumer(properties);
       Admin admin = Admin.create(properties);
       try {
         consumeTopic(
-            consumer, admin, new GroupProgress(config, consumer, stateTopic), client, runtime);
+            consumer,
+            admin,
+            new GroupProgress(config, consumer, stateTopic, writer),
+            client,
+            runtime);
       } finally {
         endSession();
         admin.close(Duration.ZERO);
@@ -110,7 +119,18 @@ public final class KafkaConnector implements Closeable {
         failure);
   }
 
+  /** Returns what an operator must repair. Any thread may call it. */
+  public Optional<String> findProblem() {
+    return Optional.ofNullable(resumeProblem)
+        .or(() -> Optional.ofNullable(session).flatMap(ActiveSession::findProblem))
+        .or(() -> Optional.ofNullable(stateWriter).flatMap(StateWriter::findProblem));
+  }
+
   public void collectMetrics(Metrics metrics) {
+    metrics.addGauge(
+        "waveline_kafka_connector_ready",
+        "0 while /readyz names a problem, such as a wrong clock or an unavailable state topic.",
+        findProblem().isEmpty());
     OutcomeCounter.collectMetrics(metrics, "waveline_kafka_connector_messages", counts);
     metrics.addGauge(
         "waveline_kafka_connector_active",
@@ -164,10 +184,12 @@ public final class KafkaConnector implements Closeable {
                   runtime, client, config.resolveAdmissionSettings(), start, counts);
           forwarder = started;
           session = new ActiveSession(config, consumer, admin, progress, start, started, counts);
+          resumeProblem = null;
           LOGGER.info("forwarding topic {} from the offsets {}", config.topic(), start.offsets());
         }
       } catch (RetriableException | ClusterClient.UnavailableException failure) {
         LOGGER.warn("resuming from the stored offsets after a failure: {}", failure.getMessage());
+        resumeProblem = "cannot resume from the stored offsets: " + failure.getMessage();
         endSession();
       }
     }
@@ -207,6 +229,7 @@ public final class KafkaConnector implements Closeable {
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
       if (!partitions.isEmpty()) {
+        resumeProblem = null;
         endSession();
       }
     }

@@ -1,26 +1,46 @@
 package io.waveline.connectors.kafka;
 
 import io.waveline.flow.Datagram;
+import io.waveline.flow.LeaseToken;
 import io.waveline.flow.admission.AdmissionSettings;
-import io.waveline.flow.decoding.DatagramDecoder;
 import io.waveline.protocol.Frame;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Merges partitions in the order of capture time. It releases no datagram that is later than the
- * slowest partition's progress, so lag delays the watermark and makes nothing late.
+ * Merges partitions in the order of capture time. A record proves that its partition has been read
+ * up to its append time, or its capture time if that is earlier. No datagram is released that is
+ * later than the slowest partition's progress, so lag delays the watermark and makes nothing late,
+ * and no inlet's clock can advance it beyond the broker's.
  */
 final class PartitionMerger {
   static final long MAX_BUFFERED_BYTES = 128 << 20;
 
+  /** The append time for which a partition may have only contradicting records without a report. */
+  static final long MAX_CONTRADICTION_US = 30_000_000;
+
+  private static final long NO_TIME = Long.MIN_VALUE;
+  private static final long NO_OFFSET = Long.MAX_VALUE;
+
+  private record Entry(long offset, Datagram datagram, long provenUs) {}
+
   private static final class Partition {
-    final PartitionBuffer buffer;
-    final AppendClock appendClock;
+    final PriorityQueue<Entry> entries =
+        new PriorityQueue<>(
+            Comparator.comparingLong((Entry entry) -> entry.datagram.captureTimeUs)
+                .thenComparingLong(Entry::offset));
+    long nextOffset;
+    long bufferedBytes;
+    long provenUs = NO_TIME;
+
+    /** What the other partitions had proven when this one was last read to its end. */
+    long readUntilUs = NO_TIME;
 
     /** The monotonic time since which every probe has found it read to its end. */
     long emptySinceMs = Long.MAX_VALUE;
@@ -28,9 +48,19 @@ final class PartitionMerger {
     boolean isIdle;
     boolean hasNewRecords;
 
-    Partition(PartitionBuffer buffer, AppendClock appendClock) {
-      this.buffer = buffer;
-      this.appendClock = appendClock;
+    /** Since the last record whose two times agreed: the first append time and refused offset. */
+    long contradictedSinceUs = NO_TIME;
+
+    long firstRefusedOffset = NO_OFFSET;
+    long latestAppendUs;
+    long latestCaptureUs;
+
+    long getProgressUs() {
+      return isIdle ? Math.max(provenUs, readUntilUs) : provenUs;
+    }
+
+    long getHeadTimeUs() {
+      return entries.isEmpty() ? Long.MAX_VALUE : entries.element().datagram.captureTimeUs;
     }
 
     void clearIdleness() {
@@ -41,9 +71,8 @@ final class PartitionMerger {
 
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final long maxDelayMs;
-  private final long allowedLatenessMs;
-  private final long maxClockDifferenceMs;
-  private final boolean isContinued;
+  private final long maxOffsetUs;
+  private final long maxPartitionBytes;
   private long releasedUs;
   private long historyId = Frame.NO_HISTORY;
 
@@ -54,69 +83,68 @@ final class PartitionMerger {
       AdmissionSettings settings,
       long maxBufferedBytes) {
     this.releasedUs = releasedUs;
-    isContinued = releasedUs != 0;
     maxDelayMs = settings.reorderToleranceMs();
-    allowedLatenessMs = settings.allowedLatenessMs();
-    // Both times have whole seconds.
-    maxClockDifferenceMs =
-        2_000
-            + Math.max(settings.allowedClockOffsetMs(), settings.allowedLatenessMs() + maxDelayMs);
-    long maxBytes = maxBufferedBytes / startOffsets.size();
+    maxOffsetUs = 1000 * settings.allowedClockOffsetMs();
+    maxPartitionBytes = maxBufferedBytes / startOffsets.size();
     startOffsets.forEach(
         (index, offset) ->
-            partitions.put(
-                index,
-                new Partition(
-                    new PartitionBuffer(offset, releasedUs, maxBytes, 1000 * maxDelayMs),
-                    new AppendClock(settings, releasedUs))));
+            partitions.computeIfAbsent(index, _ -> new Partition()).nextOffset = offset);
   }
 
-  /** Adds a record without an append time. */
-  void addRecord(int partitionIndex, long offset, @Nullable Datagram datagram) {
-    addRecord(partitionIndex, offset, datagram, AppendClock.UNKNOWN);
+  /** Passes a record that holds no datagram. No partition waits for one that has only those. */
+  void skipRecord(int partitionIndex, long offset) {
+    getPartition(partitionIndex).nextOffset = offset + 1;
   }
 
   /**
-   * {@code datagram} is null for a record that has been refused. No other partition waits for one
-   * that has only refused and doubtful records.
+   * Returns false if the datagram is refused, because its capture time is ahead of {@code
+   * appendUs}. A datagram that was written late is kept, since it counts unless a later one has
+   * been released.
    */
-  void addRecord(int partitionIndex, long offset, @Nullable Datagram datagram, long appendUs) {
+  boolean addRecord(int partitionIndex, long offset, Datagram datagram, long appendUs) {
+    skipRecord(partitionIndex, offset);
     Partition partition = getPartition(partitionIndex);
-    if (datagram == null) {
-      partition.buffer.skipRecord(offset);
-      return;
-    }
     long captureUs = datagram.captureTimeUs;
-    partition.appendClock.addRecord(appendUs, captureUs);
-    if (partition.appendClock.isPunctual(captureUs)) {
-      partition.buffer.confirmTimeUs(captureUs);
-    }
-    boolean isDoubtful = isDoubtful(datagram) || partition.appendClock.isAhead(captureUs);
-    partition.buffer.addDatagram(
-        offset, datagram, isDoubtful, RawFlows.isTimeConfirmed(datagram, allowedLatenessMs));
-    if (isDoubtful) {
-      return;
-    }
+    long provenUs = Math.min(captureUs, appendUs);
+    partition.provenUs = Math.max(partition.provenUs, provenUs);
+    partition.latestAppendUs = appendUs;
+    partition.latestCaptureUs = captureUs;
     // After a stall of the producers, the other partitions are about to resume too.
     if (partition.isIdle && isIdle()) {
       partitions.values().forEach(Partition::clearIdleness);
     }
-    partition.clearIdleness();
-    partition.hasNewRecords = true;
+    boolean isAhead = captureUs > appendUs + maxOffsetUs;
+    // A capture time is rounded down to a second.
+    if (isAhead || captureUs < appendUs - 1000 * (maxDelayMs + 1000)) {
+      if (partition.contradictedSinceUs == NO_TIME) {
+        partition.contradictedSinceUs = appendUs;
+      }
+    } else {
+      partition.contradictedSinceUs = NO_TIME;
+      partition.firstRefusedOffset = NO_OFFSET;
+      partition.clearIdleness();
+      partition.hasNewRecords = true;
+    }
+    if (isAhead) {
+      partition.firstRefusedOffset = Math.min(partition.firstRefusedOffset, offset);
+      return false;
+    }
+    partition.entries.add(new Entry(offset, datagram, provenUs));
+    partition.bufferedBytes += datagram.data.length;
+    return true;
   }
 
-  /** Returns whether the datagram is late, or its switch's clock contradicts the inlet's. */
-  private boolean isDoubtful(Datagram datagram) {
-    long captureMs = datagram.captureTimeUs / 1000;
-    return datagram.captureTimeUs < releasedUs - 1000 * maxDelayMs
-        || Math.abs(DatagramDecoder.findExportTimeMs(datagram).orElse(captureMs) - captureMs)
-            > maxClockDifferenceMs;
+  /** Returns the latest time that a record of any partition has proven. */
+  long getLatestTimeUs() {
+    return partitions.values().stream()
+        .mapToLong(partition -> partition.provenUs)
+        .max()
+        .orElseThrow();
   }
 
-  /** See {@link PartitionBuffer#setReadUntilUs}. */
+  /** Records that the partition has no unread record that was appended before {@code timeUs}. */
   void setReadUntilUs(int partitionIndex, long timeUs) {
-    getPartition(partitionIndex).buffer.setReadUntilUs(timeUs);
-    getPartition(partitionIndex).appendClock.setReadUntilUs(timeUs);
+    getPartition(partitionIndex).readUntilUs = timeUs;
   }
 
   /** Sets the cluster's history, for the lease tokens of the datagrams that are released. */
@@ -124,7 +152,7 @@ final class PartitionMerger {
     this.historyId = historyId;
   }
 
-  /** Returns the partitions without a usable record since the previous call. */
+  /** Returns the partitions without a punctual record since the previous call. */
   List<Integer> takeSilentPartitions() {
     List<Integer> silent =
         partitions.keySet().stream().filter(index -> !getPartition(index).hasNewRecords).toList();
@@ -146,53 +174,83 @@ final class PartitionMerger {
     }
   }
 
-  /** Returns the number of datagrams that were discarded, because their time is far ahead. */
-  int releaseDatagrams(Consumer<Datagram> output) {
-    int discardedCount = 0;
-    for (Partition partition : partitions.values()) {
-      discardedCount += partition.buffer.resolveOverflow(isContinued);
-    }
-    long limitUs =
-        partitions.values().stream()
-            .mapToLong(partition -> partition.buffer.getProgressUs(partition.isIdle))
-            .reduce(Long.MAX_VALUE - 1, Math::min);
-    limitUs = Math.max(limitUs, releasedUs);
+  void releaseDatagrams(Consumer<Datagram> output) {
+    releaseDatagrams(Math.max(getProgressUs(), releasedUs), output);
+  }
+
+  /** Also releases the datagrams that are slightly ahead of the last append time. */
+  void flushDatagrams(Consumer<Datagram> output) {
+    releaseDatagrams(Long.MAX_VALUE - 1, output);
+  }
+
+  private void releaseDatagrams(long limitUs, Consumer<Datagram> output) {
     for (long timeUs = getHeadTimeUs(); timeUs <= limitUs; timeUs = getHeadTimeUs()) {
       releasedUs = Math.max(releasedUs, timeUs);
       for (Partition partition : partitions.values()) {
-        while (partition.buffer.getHeadTimeUs() <= timeUs) {
-          output.accept(partition.buffer.removeHead(historyId));
+        while (partition.getHeadTimeUs() <= timeUs) {
+          Entry entry = partition.entries.remove();
+          partition.bufferedBytes -= entry.datagram.data.length;
+          // A fast inlet must not make its copy look newer than the datagram that has counted.
+          entry.datagram.leaseToken = LeaseToken.encode(historyId, entry.provenUs / 1000);
+          output.accept(entry.datagram);
         }
       }
     }
-    return discardedCount;
   }
 
   long getReleasedUs() {
     return releasedUs;
   }
 
-  boolean isFull(int partitionIndex) {
-    return getPartition(partitionIndex).buffer.isFull();
+  /** The slowest partition is never paused. It buffers only datagrams with a permitted offset. */
+  boolean isPaused(int partitionIndex) {
+    Partition partition = getPartition(partitionIndex);
+    return partition.bufferedBytes > maxPartitionBytes
+        && partition.getProgressUs() > getProgressUs();
   }
 
   boolean isIdle() {
     return partitions.values().stream().allMatch(partition -> partition.isIdle);
   }
 
-  /** Returns each partition's first offset that has not been released. */
+  /**
+   * Returns each partition's first offset that has not been released. A refused record holds it
+   * until a later one agrees with the broker's clock, since that clock may be the wrong one.
+   */
   Map<Integer, Long> getReleasedOffsets() {
     Map<Integer, Long> offsets = new TreeMap<>();
     partitions.forEach(
-        (index, partition) -> offsets.put(index, partition.buffer.findReleasedOffset()));
+        (index, partition) ->
+            offsets.put(
+                index,
+                partition.entries.stream()
+                    .mapToLong(Entry::offset)
+                    .reduce(
+                        Math.min(partition.nextOffset, partition.firstRefusedOffset), Math::min)));
     return offsets;
   }
 
+  /** Describes a partition whose records have all contradicted the broker's clock for a while. */
+  Optional<String> findClockProblem() {
+    for (Map.Entry<Integer, Partition> entry : partitions.entrySet()) {
+      Partition partition = entry.getValue();
+      if (partition.contradictedSinceUs != NO_TIME
+          && partition.latestAppendUs - partition.contradictedSinceUs >= MAX_CONTRADICTION_US) {
+        long offsetS = (partition.latestCaptureUs - partition.latestAppendUs) / 1_000_000;
+        return Optional.of(
+            "time_received in partition %d is %d s %s the append time; check the clocks of its broker and of the inlets"
+                .formatted(entry.getKey(), Math.abs(offsetS), offsetS > 0 ? "ahead of" : "behind"));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private long getProgressUs() {
+    return partitions.values().stream().mapToLong(Partition::getProgressUs).min().orElseThrow();
+  }
+
   private long getHeadTimeUs() {
-    return partitions.values().stream()
-        .mapToLong(partition -> partition.buffer.getHeadTimeUs())
-        .min()
-        .orElseThrow();
+    return partitions.values().stream().mapToLong(Partition::getHeadTimeUs).min().orElseThrow();
   }
 
   private Partition getPartition(int index) {

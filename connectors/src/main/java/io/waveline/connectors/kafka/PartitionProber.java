@@ -15,11 +15,8 @@ import org.apache.kafka.common.errors.TimeoutException;
 final class PartitionProber {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  /** Keeps the interval between probes from delaying the datagrams of a new second. */
-  private static final long CLOCK_MARGIN_MS = 1_000;
-
-  /** A partition's end at {@code wallClockMs}. */
-  private record Probe(long endOffset, long wallClockMs) {}
+  /** A partition's end after some partition had been read up to {@code latestTimeUs}. */
+  private record Probe(long endOffset, long latestTimeUs) {}
 
   private final KafkaConsumer<?, ?> consumer;
   private final PartitionMerger merger;
@@ -34,7 +31,7 @@ final class PartitionProber {
 
   void probePartitions(long monotonicMs) {
     List<Integer> silent = merger.takeSilentPartitions();
-    long wallClockMs = System.currentTimeMillis();
+    long latestTimeUs = merger.getLatestTimeUs();
     try {
       consumer
           .endOffsets(consumer.assignment(), TIMEOUT)
@@ -42,7 +39,7 @@ final class PartitionProber {
               (partition, endOffset) ->
                   applyProbe(
                       partition,
-                      new Probe(endOffset, wallClockMs),
+                      new Probe(endOffset, latestTimeUs),
                       silent.contains(partition.partition()),
                       monotonicMs));
     } catch (TimeoutException _) {
@@ -57,8 +54,7 @@ final class PartitionProber {
     boolean isReached = awaited != null && position >= awaited.endOffset();
     if (awaited != null) {
       if (isReached) {
-        merger.setReadUntilUs(
-            partition.partition(), 1000 * (awaited.wallClockMs() + CLOCK_MARGIN_MS));
+        merger.setReadUntilUs(partition.partition(), awaited.latestTimeUs());
         pendingProbes.remove(partition);
       }
       if (isSilent) {

@@ -1,34 +1,36 @@
 package io.waveline.connectors.kafka;
 
+import static io.waveline.connectors.kafka.KafkaFutures.awaitResult;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A compacted topic whose last record is a group's {@link ResumePoint}, so a connector needs no
  * disk.
  */
 final class StateTopic implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateTopic.class);
   private static final int MAX_RECORD_BYTES = 32 << 20;
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final byte[] KEY = {0};
 
   private final TopicPartition partition;
@@ -44,6 +46,14 @@ final class StateTopic implements AutoCloseable {
         Map.of(
             "acks",
             "all",
+            "max.block.ms",
+            TIMEOUT.toMillis(),
+            "request.timeout.ms",
+            (int) TIMEOUT.toMillis(),
+            "delivery.timeout.ms",
+            (int) (2 * TIMEOUT.toMillis()),
+            "linger.ms",
+            0,
             "max.request.size",
             MAX_RECORD_BYTES,
             "allow.auto.create.topics",
@@ -54,19 +64,35 @@ final class StateTopic implements AutoCloseable {
         new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
-  /** Returns the last record, after creating the topic if it does not exist. */
-  Optional<ResumePoint> readLatest() {
-    if (reader.partitionsFor(partition.topic()).isEmpty() && createTopic()) {
+  String getName() {
+    return partition.topic();
+  }
+
+  /**
+   * Returns the last record, after creating the topic with {@code replicaCount} if it is absent.
+   */
+  Optional<ResumePoint> readLatest(int replicaCount) {
+    List<PartitionInfo> partitions = reader.partitionsFor(getName(), TIMEOUT);
+    if (partitions.isEmpty() && createTopic(replicaCount)) {
       return Optional.empty();
     }
-    long endOffset = Objects.requireNonNull(reader.endOffsets(List.of(partition)).get(partition));
+    if (partitions.stream().anyMatch(info -> info.replicas().length < replicaCount)) {
+      LOGGER.warn(
+          "the state topic {} has fewer replicas than the {} of the flow topic; add some with kafka-reassign-partitions.sh",
+          getName(),
+          replicaCount);
+    }
+    long endOffset =
+        Objects.requireNonNull(reader.endOffsets(List.of(partition), TIMEOUT).get(partition));
     if (endOffset
-        == Objects.requireNonNull(reader.beginningOffsets(List.of(partition)).get(partition))) {
+        == Objects.requireNonNull(
+            reader.beginningOffsets(List.of(partition), TIMEOUT).get(partition))) {
       return Optional.empty();
     }
     reader.assign(List.of(partition));
     reader.seek(partition, endOffset - 1);
-    List<ConsumerRecord<byte[], byte[]>> records = reader.poll(READ_TIMEOUT).records(partition);
+    List<ConsumerRecord<byte[], byte[]>> records =
+        reader.poll(TIMEOUT.multipliedBy(2)).records(partition);
     if (records.isEmpty()) {
       throw new TimeoutException("cannot read the last record of " + partition);
     }
@@ -93,34 +119,24 @@ final class StateTopic implements AutoCloseable {
     reader.close();
   }
 
-  private boolean createTopic() {
-    NewTopic topic =
-        new NewTopic(partition.topic(), Optional.of(1), Optional.empty())
-            .configs(
-                Map.of(
-                    "cleanup.policy",
-                    "compact",
-                    "segment.bytes",
-                    Integer.toString(2 * MAX_RECORD_BYTES),
-                    "max.message.bytes",
-                    Integer.toString(MAX_RECORD_BYTES)));
+  /** Returns false if it exists already. Kafka places replicas only on running brokers. */
+  private boolean createTopic(int replicaCount) {
     try (Admin admin = Admin.create(properties)) {
+      int brokerCount = awaitResult(admin.describeCluster().nodes()).size();
+      NewTopic topic =
+          new NewTopic(partition.topic(), 1, (short) Math.min(replicaCount, brokerCount))
+              .configs(
+                  Map.of(
+                      "cleanup.policy",
+                      "compact",
+                      "segment.bytes",
+                      Integer.toString(2 * MAX_RECORD_BYTES),
+                      "max.message.bytes",
+                      Integer.toString(MAX_RECORD_BYTES)));
       awaitResult(admin.createTopics(List.of(topic)).all());
       return true;
     } catch (TopicExistsException _) {
       return false;
-    }
-  }
-
-  private static <T> T awaitResult(Future<T> result) {
-    try {
-      return result.get();
-    } catch (ExecutionException failure) {
-      throw failure.getCause() instanceof KafkaException cause
-          ? cause
-          : new KafkaException(failure.getCause());
-    } catch (InterruptedException failure) {
-      throw new InterruptException(failure);
     }
   }
 }

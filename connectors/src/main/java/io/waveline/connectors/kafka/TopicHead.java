@@ -44,11 +44,18 @@ final class TopicHead {
             + settings.allowedClockOffsetMs();
   }
 
-  /** Compares a record's Kafka timestamp with the capture time of its datagram. */
-  void recordTimes(long timestampMs, long captureMs) {
-    if (!hasTimelyRecord && Math.abs(timestampMs - captureMs) <= marginMs) {
+  /** Returns whether a record's Kafka timestamp matches the capture time of its datagram. */
+  boolean recordTimes(long timestampMs, long captureMs) {
+    boolean isTimely = Math.abs(timestampMs - captureMs) <= marginMs;
+    if (isTimely && !hasTimelyRecord) {
       hasTimelyRecord = true;
     }
+    return isTimely;
+  }
+
+  /** Returns the time from which a record is recent. */
+  long getRecentMs() {
+    return System.currentTimeMillis() - marginMs;
   }
 
   boolean isLive() {
@@ -62,7 +69,7 @@ final class TopicHead {
   long pollLiveWatermarkMs() {
     if (hasTimelyRecord && System.nanoTime() - nextQueryNs >= 0) {
       nextQueryNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(QUERY_INTERVAL_MS);
-      queryRecordsSince(System.currentTimeMillis() - marginMs);
+      queryRecordsSince(getRecentMs());
     }
     return headMs.get();
   }

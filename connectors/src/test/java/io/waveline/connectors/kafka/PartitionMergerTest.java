@@ -2,7 +2,7 @@ package io.waveline.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.connectors.kafka.RandomBacklog.Fault;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.LeaseToken;
 import io.waveline.flow.admission.AdmissionSettings;
@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionMergerTest {
   private static final AdmissionSettings SETTINGS = new AdmissionSettings(3000, 5000, 3000);
+
+  private record TopicRecord(Datagram datagram, long appendUs) {}
 
   private final PartitionMerger merger =
       new PartitionMerger(Map.of(0, 10L, 1, 20L), 0, SETTINGS, 1 << 20);
@@ -74,7 +78,7 @@ class PartitionMergerTest {
   @Test
   void commitsPastARefusedRecordOnlyAfterTheDatagramsBeforeIt() {
     addRecord(0, 10, 100);
-    merger.addRecord(0, 11, null);
+    merger.skipRecord(0, 11);
     assertThat(merger.getReleasedOffsets()).containsEntry(0, 10L);
 
     addRecord(1, 20, 100);
@@ -86,7 +90,7 @@ class PartitionMergerTest {
   void doesNotWaitForAPartitionWithOnlyRefusedRecords() {
     addRecord(0, 10, 100);
     for (int second = 0; second <= 3; second++) {
-      merger.addRecord(1, 20 + second, null);
+      merger.skipRecord(1, 20 + second);
       assertThat(merger.takeSilentPartitions()).contains(1);
       merger.recordProbe(1, true, 1000L * second);
     }
@@ -94,25 +98,89 @@ class PartitionMergerTest {
     assertThat(releaseTimes()).containsExactly(100L);
   }
 
-  /** The second inlet's clock is 15 minutes ahead. */
+  /** The second inlet's clock is 5 s ahead, which is permitted. */
   @Test
-  void givesADatagramNoLeaseTokenThatALaterRecordContradicts() {
+  void givesADatagramNoLeaseTokenAfterItsAppendTime() {
     merger.setHistoryId(7);
-    List.of(0, 1).forEach(partition -> merger.setReadUntilUs(partition, 2_000_000_000));
-    addRecord(0, 10, 100_000_000);
-    addRecord(0, 11, 1_000_000_000);
-    addRecord(0, 12, 105_000_000);
-    addRecord(0, 13, 1_005_000_000);
-    addRecord(1, 20, 1_010_000_000);
+    assertThat(merger.addRecord(0, 10, createDatagram(100, 0), 101_000_000)).isTrue();
+    assertThat(merger.addRecord(0, 11, createDatagram(106, 0), 101_000_000)).isTrue();
 
     List<Long> tokens = new ArrayList<>();
-    merger.releaseDatagrams(datagram -> tokens.add(datagram.leaseToken));
+    merger.flushDatagrams(datagram -> tokens.add(datagram.leaseToken));
     assertThat(tokens)
-        .containsExactly(
-            LeaseToken.encode(7, 100_000),
-            LeaseToken.encode(7, 105_000),
-            LeaseToken.encode(7, 105_000),
-            LeaseToken.encode(7, 1_005_000));
+        .containsExactly(LeaseToken.encode(7, 100_000), LeaseToken.encode(7, 101_000));
+  }
+
+  @Test
+  void punctualInletLosesNothingInARandomBacklog() {
+    for (int seed = 0; seed < 300; seed++) {
+      Set<Fault> faults = EnumSet.allOf(Fault.class);
+      SplittableRandom random = new SplittableRandom(seed).split();
+      faults.removeIf(_ -> random.nextBoolean());
+
+      assertThat(new RandomBacklog(seed, faults).countLostDatagrams(0, 3_000))
+          .as("lost datagrams with seed %d and %s", seed, faults)
+          .isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-2_000, 2_000, 30_000})
+  void losesNothingIfTheBrokersClockIsAheadOrSlightlyBehind(long brokerOffsetMs) {
+    for (int seed = 0; seed < 20; seed++) {
+      assertThat(
+              new RandomBacklog(seed, Set.of(Fault.GAP, Fault.LAG))
+                  .countLostDatagrams(brokerOffsetMs, 3_000))
+          .as("lost datagrams with seed %d", seed)
+          .isZero();
+    }
+  }
+
+  @Test
+  void stopsAndReportsWhileEveryRecordIsAheadOfTheBrokersClock() {
+    for (int second = 0; second <= 30; second++) {
+      assertThat(merger.findClockProblem()).isEmpty();
+      assertThat(
+              merger.addRecord(
+                  0, 10 + second, createDatagram(130 + second, 0), 1_000_000L * (100 + second)))
+          .isFalse();
+    }
+
+    assertThat(releaseTimes()).isEmpty();
+    assertThat(merger.getReleasedOffsets()).containsEntry(0, 10L);
+    assertThat(merger.findClockProblem().orElseThrow()).contains("partition 0 is 30 s ahead");
+
+    addRecord(0, 41, 161_000_000);
+    assertThat(merger.findClockProblem()).isEmpty();
+    assertThat(merger.getReleasedOffsets()).containsEntry(0, 41L);
+  }
+
+  /** The inlet writes the queue of 30 s to one partition after the other. */
+  @Test
+  void sortsTheQueueOfAnOutageOfTheBrokers() {
+    List<Long> times = new ArrayList<>();
+    for (int partition = 0; partition < 2; partition++) {
+      for (int second = 100; second < 130; second++) {
+        assertThat(merger.addRecord(partition, second, createDatagram(second, 0), 130_000_000))
+            .isTrue();
+        times.addAll(releaseTimes());
+      }
+    }
+
+    assertThat(times).hasSize(60).isSorted();
+  }
+
+  @Test
+  void doesNotWaitForAPartitionWhoseOnlyInletHasASlowClock() {
+    addRecord(0, 10, 700_000_000);
+    for (int second = 0; second <= 3; second++) {
+      assertThat(merger.addRecord(1, 20 + second, createDatagram(100, 0), 700_000_000)).isTrue();
+      assertThat(merger.takeSilentPartitions()).contains(1);
+      merger.setReadUntilUs(1, merger.getLatestTimeUs());
+      merger.recordProbe(1, true, 1000L * second);
+    }
+
+    assertThat(releaseTimes()).endsWith(700_000_000L);
   }
 
   /** The backlog lasts 120 s, and the smaller buffer holds about 10 s of it. */
@@ -155,14 +223,14 @@ class PartitionMergerTest {
       int quietS) {
     for (int seed = 0; seed < 10; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+      List<ArrayDeque<TopicRecord>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
       Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
       for (int index = 0; index < 12_000; index += index < 100 * quietS ? 10 : 1) {
         boolean isWrong = random.nextDouble() < share;
         int timeS = 1_000 + index / 100;
         Datagram datagram =
             createDatagram(timeS + (isWrong ? offsetS : 0), hasExportTimes ? timeS : 0);
-        topic.get(random.nextInt(2)).add(datagram);
+        topic.get(random.nextInt(2)).add(new TopicRecord(datagram, getAppendUs(index)));
         if (!isWrong) {
           expected.add(datagram);
         }
@@ -186,7 +254,7 @@ class PartitionMergerTest {
       double growth, double share, double exportTimeShare, boolean isContinued) {
     for (int seed = 0; seed < 10; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+      List<ArrayDeque<TopicRecord>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
       Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
       for (int index = 0; index < 12_000; index++) {
         boolean isDelayed = random.nextDouble() < share;
@@ -194,7 +262,7 @@ class PartitionMergerTest {
             1_000 + (index - (isDelayed ? Math.min(3_000, (int) (growth * index)) : 0)) / 100;
         Datagram datagram =
             createDatagram(timeS, random.nextDouble() < exportTimeShare ? timeS : 0);
-        topic.get(random.nextInt(2)).add(datagram);
+        topic.get(random.nextInt(2)).add(new TopicRecord(datagram, getAppendUs(index)));
         if (!isDelayed) {
           expected.add(datagram);
         }
@@ -207,14 +275,14 @@ class PartitionMergerTest {
   @Test
   void punctualInletWithAGapLosesNothingBesideALaggingInlet() {
     SplittableRandom random = new SplittableRandom(0);
-    List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+    List<ArrayDeque<TopicRecord>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
     Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
     for (int index = 0; index < 12_000; index++) {
       boolean isDelayed = random.nextBoolean();
       int timeS = 1_000 + (index - (isDelayed ? Math.min(3_000, index / 2) : 0)) / 100;
       if (isDelayed || timeS < 1_014 || timeS >= 1_018) {
         Datagram datagram = createDatagram(timeS, timeS);
-        topic.get(random.nextInt(2)).add(datagram);
+        topic.get(random.nextInt(2)).add(new TopicRecord(datagram, getAppendUs(index)));
         if (!isDelayed) {
           expected.add(datagram);
         }
@@ -227,13 +295,13 @@ class PartitionMergerTest {
   @Test
   void inletWithTheFastClockOfItsSwitchesMakesNoOtherDatagramOfABacklogLate() {
     SplittableRandom random = new SplittableRandom(0);
-    List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+    List<ArrayDeque<TopicRecord>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
     Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
     for (int index = 0; index < 12_000; index++) {
       boolean isFast = random.nextDouble() < 0.3;
       int timeS = 1_000 + index / 100 + (isFast ? 30 : 0);
       Datagram datagram = createDatagram(timeS, timeS);
-      topic.get(random.nextInt(2)).add(datagram);
+      topic.get(random.nextInt(2)).add(new TopicRecord(datagram, getAppendUs(index)));
       if (!isFast) {
         expected.add(datagram);
       }
@@ -243,17 +311,16 @@ class PartitionMergerTest {
 
   /** Of the records, 30% are 30 s ahead with their switches, and 30% fall behind by up to 30 s. */
   @Test
-  @ExpectedFailure(bug = "inlets-1", message = "to be less than or equal to:\n  3000000L")
   void fastInletBesideALaggingInletMakesNoOtherDatagramOfABacklogLate() {
     SplittableRandom random = new SplittableRandom(0);
-    List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+    List<ArrayDeque<TopicRecord>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
     Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
     for (int index = 0; index < 12_000; index++) {
       int decile = random.nextInt(10);
       int offsetS = decile < 3 ? 30 : decile < 6 ? -Math.min(30, index / 200) : 0;
       int timeS = 1_000 + index / 100 + offsetS;
       Datagram datagram = createDatagram(timeS, timeS);
-      topic.get(random.nextInt(2)).add(datagram);
+      topic.get(random.nextInt(2)).add(new TopicRecord(datagram, getAppendUs(index)));
       if (decile >= 6) {
         expected.add(datagram);
       }
@@ -266,23 +333,24 @@ class PartitionMergerTest {
    * 39, and the other one writes its queue first.
    */
   @Test
-  @ExpectedFailure(bug = "inlets-2", message = "to be less than or equal to:\n  3000000L")
   void fastSflowInletMakesNoOtherDatagramOfABacklogLateAfterAWriteStall() {
     SplittableRandom random = new SplittableRandom(0);
-    List<ArrayDeque<Datagram>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+    List<ArrayDeque<TopicRecord>> topic = List.of(new ArrayDeque<>(), new ArrayDeque<>());
     Set<Datagram> expected = Collections.newSetFromMap(new IdentityHashMap<>());
     List<Datagram> fastQueue = new ArrayList<>();
     for (int index = 0; index < 12_000; index++) {
       int timeS = 1_000 + index / 100;
+      long appendUs = getAppendUs(timeS < 1_010 ? index : Math.max(index, 4_000));
       if (random.nextDouble() < 0.3) {
         fastQueue.add(createDatagram(timeS + 30, 0));
       } else {
         Datagram datagram = createDatagram(timeS, timeS);
-        topic.get(random.nextInt(2)).add(datagram);
+        topic.get(random.nextInt(2)).add(new TopicRecord(datagram, appendUs));
         expected.add(datagram);
       }
       if (timeS < 1_010 || timeS >= 1_040) {
-        fastQueue.forEach(datagram -> topic.get(random.nextInt(2)).add(datagram));
+        fastQueue.forEach(
+            datagram -> topic.get(random.nextInt(2)).add(new TopicRecord(datagram, appendUs)));
         fastQueue.clear();
       }
     }
@@ -290,16 +358,19 @@ class PartitionMergerTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "inlet-gap", message = "lost datagrams with seed")
   void punctualInletLosesNothingAfterARandomGapBesideALaggingInlet() {
     for (int seed = 0; seed < 20; seed++) {
       RandomBacklog backlog =
           new RandomBacklog(seed, Set.of(RandomBacklog.Fault.GAP, RandomBacklog.Fault.LAG));
 
-      assertThat(backlog.countLostDatagrams(/* hasAppendTimes= */ false, 0, 3_000))
+      assertThat(backlog.countLostDatagrams(0, 3_000))
           .as("lost datagrams with seed %d", seed)
           .isZero();
     }
+  }
+
+  private static long getAppendUs(int index) {
+    return 1_000_000_000 + 10_000L * index;
   }
 
   /** {@code exportTimeS} is 0 for a format without an export time. */
@@ -315,7 +386,7 @@ class PartitionMergerTest {
   }
 
   private static void checkRelease(
-      List<ArrayDeque<Datagram>> topic,
+      List<ArrayDeque<TopicRecord>> topic,
       Set<Datagram> expected,
       boolean isContinued,
       long bufferBytes,
@@ -329,10 +400,11 @@ class PartitionMergerTest {
       assertThat(offset).as("reads with seed %d", seed).isLessThan(100_000);
       int partition = random.nextInt(2);
       if (topic.get(partition).isEmpty()) {
-        backlog.setReadUntilUs(partition, 1_120_000_000);
+        backlog.setReadUntilUs(partition, backlog.getLatestTimeUs());
         backlog.recordProbe(partition, true, offset);
-      } else if (!backlog.isFull(partition)) {
-        backlog.addRecord(partition, offset, topic.get(partition).remove());
+      } else if (!backlog.isPaused(partition)) {
+        TopicRecord record = topic.get(partition).remove();
+        var _ = backlog.addRecord(partition, offset, record.datagram(), record.appendUs());
       }
       backlog.releaseDatagrams(
           datagram -> {
@@ -347,7 +419,7 @@ class PartitionMergerTest {
   private void addRecord(int partition, long offset, long timeUs) {
     Datagram datagram = new Datagram();
     datagram.captureTimeUs = timeUs;
-    merger.addRecord(partition, offset, datagram);
+    assertThat(merger.addRecord(partition, offset, datagram, timeUs)).isTrue();
   }
 
   private List<Long> releaseTimes() {

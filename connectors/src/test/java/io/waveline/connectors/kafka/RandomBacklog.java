@@ -86,7 +86,7 @@ final class RandomBacklog {
    * Returns how many datagrams of the first inlet are discarded, or released after one that is over
    * {@code maxLatenessMs} later. It may be called once.
    */
-  int countLostDatagrams(boolean hasAppendTimes, long brokerOffsetMs, long maxLatenessMs) {
+  int countLostDatagrams(long brokerOffsetMs, long maxLatenessMs) {
     int partitionCount = random.nextInt(1, 4);
     List<ArrayDeque<TopicRecord>> topic = new ArrayList<>();
     Map<Integer, Long> offsets = new HashMap<>();
@@ -105,15 +105,13 @@ final class RandomBacklog {
     for (long step = 0; !merger.isIdle(); step++) {
       int index = random.nextInt(partitionCount);
       if (topic.get(index).isEmpty()) {
-        merger.setReadUntilUs(index, 1000 * (END_MS + 1_000 + step));
+        merger.setReadUntilUs(index, merger.getLatestTimeUs());
         merger.recordProbe(index, true, step);
-      } else if (!merger.isFull(index)) {
+      } else if (!merger.isPaused(index)) {
         TopicRecord record = topic.get(index).remove();
-        merger.addRecord(
-            index,
-            step,
-            record.datagram(),
-            hasAppendTimes ? 1000 * (record.appendMs() + brokerOffsetMs) : AppendClock.UNKNOWN);
+        var _ =
+            merger.addRecord(
+                index, step, record.datagram(), 1000 * (record.appendMs() + brokerOffsetMs));
       }
       merger.releaseDatagrams(
           datagram -> {

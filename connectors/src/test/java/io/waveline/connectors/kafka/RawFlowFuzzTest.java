@@ -36,7 +36,7 @@ public final class RawFlowFuzzTest {
     assertThat(datagram.length).isPositive();
     assertThat(datagram.offset + datagram.length).isLessThanOrEqualTo(input.length);
     PartitionMerger merger = new PartitionMerger(Map.of(0, 0L), 0, AdmissionSettings.DEFAULTS, 64);
-    merger.addRecord(0, 0, datagram);
+    var _ = merger.addRecord(0, 0, datagram, datagram.captureTimeUs);
     merger.releaseDatagrams(released -> assertThat(released).isSameAs(datagram));
   }
 

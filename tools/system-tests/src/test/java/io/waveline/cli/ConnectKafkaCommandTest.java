@@ -13,24 +13,33 @@ import io.waveline.window.verdict.AlarmEvent;
 import io.waveline.window.verdict.WindowLine;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +51,8 @@ class ConnectKafkaCommandTest {
   private static final String TOPIC = "flows-v5";
   private static final String GROUP = "waveline-flows-v5";
   private static final int PARTITION_COUNT = 4;
+  private static final Map<String, String> APPEND_TIME =
+      Map.of("message.timestamp.type", "LogAppendTime");
 
   @TempDir Path directory;
   private final List<Process> connectors = new ArrayList<>();
@@ -228,7 +239,11 @@ class ConnectKafkaCommandTest {
                 Map.of("bootstrap.servers", broker.getAddress()),
                 new ByteArraySerializer(),
                 new ByteArraySerializer())) {
-      admin.createTopics(List.of(new NewTopic(TOPIC, PARTITION_COUNT, (short) 1))).all().get();
+      admin
+          .createTopics(
+              List.of(new NewTopic(TOPIC, PARTITION_COUNT, (short) 1).configs(APPEND_TIME)))
+          .all()
+          .get();
       cluster.model.hasExporterList = true;
       // Only the first answer lists a closed port.
       cluster.client.discoverSeeds();
@@ -258,6 +273,75 @@ class ConnectKafkaCommandTest {
       assertThat(heartbeat.liveWatermarkMs())
           .isBetween(startMs - 9_000, System.currentTimeMillis() - 9_000);
     }
+  }
+
+  /** The state topic fails by refusing every record, which needs no second broker. */
+  @Test
+  void refusesALiveTopicUntilItHasAppendTimesAndOutlastsItsStateTopic() throws Exception {
+    try (KafkaBroker broker = new KafkaBroker(directory);
+        MovedCluster cluster = new MovedCluster();
+        Admin admin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()));
+        KafkaProducer<byte[], byte[]> producer =
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", broker.getAddress()),
+                new ByteArraySerializer(),
+                new ByteArraySerializer())) {
+      admin.createTopics(List.of(new NewTopic(TOPIC, PARTITION_COUNT, (short) 1))).all().get();
+      cluster.model.hasExporterList = true;
+      cluster.client.discoverSeeds();
+      int httpPort = TemporaryCluster.findFreePorts(1);
+      Path config =
+          Files.writeString(
+              directory.resolve("kafka.yaml"),
+              "{cluster: '%s', bootstrap_servers: '%s', topic: %s, start: earliest, http_listen: '127.0.0.1:%d'}"
+                  .formatted(cluster.getUrl(), broker.getAddress(), TOPIC, httpPort));
+      Datagram datagram = new Datagram().setPayload(new byte[] {0}, 0, 1);
+      Path log = directory.resolve("connector.log");
+      Process refused = prepareConnector(config).redirectError(log.toFile()).start();
+      connectors.add(refused);
+      while (!refused.waitFor(200, TimeUnit.MILLISECONDS)) {
+        datagram.captureTimeUs = 1000 * System.currentTimeMillis();
+        produceDatagrams(producer, List.of(datagram).iterator(), 1);
+      }
+      assertThat(refused.exitValue()).isEqualTo(2);
+      assertThat(log)
+          .content()
+          .contains("--topic flows-v5", "message.timestamp.type=LogAppendTime");
+
+      setTopicOption(admin, TOPIC, "message.timestamp.type", "LogAppendTime");
+      setTopicOption(admin, GROUP + "-state", "max.message.bytes", "0");
+      long startMs = System.currentTimeMillis();
+      startConnector(config);
+      Frame.Heartbeat heartbeat = null;
+      while (heartbeat == null || heartbeat.watermarkMs() < startMs) {
+        datagram.captureTimeUs = 1000 * System.currentTimeMillis();
+        var _ = produceAndGetHeartbeat(producer, datagram, cluster);
+        heartbeat =
+            cluster.runtime.call(cluster.model::listHeartbeats).stream()
+                .max(Comparator.comparingLong(Frame.Heartbeat::watermarkMs))
+                .orElse(null);
+      }
+      try (HttpClient client = HttpClient.newHttpClient()) {
+        HttpResponse<String> readiness =
+            client.send(
+                HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + httpPort + "/readyz"))
+                    .build(),
+                HttpResponse.BodyHandlers.ofString());
+        assertThat(readiness.statusCode()).isEqualTo(503);
+        assertThat(readiness.body()).contains("cannot write the state topic " + GROUP + "-state");
+      }
+    }
+  }
+
+  private static void setTopicOption(Admin admin, String topic, String name, String value)
+      throws Exception {
+    admin
+        .incrementalAlterConfigs(
+            Map.of(
+                new ConfigResource(ConfigResource.Type.TOPIC, topic),
+                List.of(new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET))))
+        .all()
+        .get();
   }
 
   /** Returns the connector's latest heartbeat, or null before its first. */
