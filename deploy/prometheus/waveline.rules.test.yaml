@@ -151,6 +151,7 @@ tests:
       - {series: 'waveline_route_connector_switches{instance="standby",state="disconnected"}', values: 2x40}
       - {series: 'waveline_route_connector_writer{instance="standby"}', values: 0x40}
       - {series: 'waveline_kafka_connector_lag_seconds{instance="d"}', values: 0+15x40}
+      - {series: 'waveline_kafka_connector_ready{instance="f"}', values: 0x40}
       - {series: 'waveline_counter_connector_failures_total{instance="e"}', values: 0+1x40}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
@@ -159,4 +160,5 @@ tests:
           - {labels: '{alertname="WavelineConnectorDown",instance="a"}', value: 1}
           - {labels: '{alertname="WavelineRoutesUnknown",instance="b"}', value: 1}
           - {labels: '{alertname="WavelineKafkaLag",instance="d"}', value: 1}
+          - {labels: '{alertname="WavelineKafkaProblem",instance="f"}', value: 1}
           - {labels: '{alertname="WavelineCounterQueriesFail",instance="e"}', value: 1}

@@ -177,6 +177,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Connector {{ $labels.instance }} is over 30 s behind its topic, or the topic is empty.
+      - alert: WavelineKafkaProblem
+        expr: waveline_kafka_connector_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Connector {{ $labels.instance }} has a problem with a clock or its state topic; read its /readyz.
       - alert: WavelineCounterQueriesFail
         expr: rate(waveline_counter_connector_failures_total[2m]) > 0
         for: 5m
