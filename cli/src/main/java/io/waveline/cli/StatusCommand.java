@@ -1,5 +1,6 @@
 package io.waveline.cli;
 
+import io.waveline.cluster.timing.Headroom;
 import io.waveline.common.Json;
 import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
@@ -122,6 +123,7 @@ final class StatusCommand implements Callable<Integer> {
                           0,
                           System.currentTimeMillis() - Objects.requireNonNull(window.publishedMs()))
                       / 1000));
+      fields.printField("Headroom", formatHeadroom(status));
       if (!status.monitoring().isStale()) {
         printFindings(fields, window.findings(), client);
       }
@@ -137,6 +139,20 @@ final class StatusCommand implements Callable<Integer> {
                         .formatted(
                             muted.link(), Instant.ofEpochMilli(muted.untilMs()), muted.comment())));
     fields.printField("Advisories", status.openAdvisoryCount() + " open");
+  }
+
+  private static String formatHeadroom(ClusterStatus status) {
+    Headroom headroom = status.headroom();
+    if (headroom == null || status.monitoring().isStale()) {
+      return "unknown, because no recent window has stage times";
+    }
+    return "%s; of each 5 s, the step takes %.1f s and the busiest analyzer's records %.1f s"
+        .formatted(
+            headroom.ratio() > 0
+                ? "%.0f%%".formatted(100 * headroom.ratio())
+                : "none, slower than real time",
+            headroom.stepMs() / 1e3,
+            headroom.ownerWorkMs() / 1e3);
   }
 
   private static void printFindings(FieldList fields, Findings findings, ClusterClient client)

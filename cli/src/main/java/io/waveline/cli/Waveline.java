@@ -37,6 +37,7 @@ public final class Waveline {
           ConnectCommand.class,
           ExportSkippedCommand.class,
           StatusCommand.class,
+          WindowsCommand.class,
           FeedCommand.Alarms.class,
           FeedCommand.Advisories.class,
           ExplainCommand.class,

@@ -1,5 +1,6 @@
 package io.waveline.cluster.state;
 
+import io.waveline.cluster.timing.Timing.WindowTiming;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Compression;
@@ -81,8 +82,9 @@ public final class ClusterState {
   private final SkippedWindows skippedWindows = new SkippedWindows();
   private final MaintenanceLog maintenance = new MaintenanceLog();
   private final DrainLog drains = new DrainLog(this::getLogVersion, maintenance);
+  private final TimingLog timings = new TimingLog();
   private final CommandFragments fragments = new CommandFragments();
-  private final List<SnapshotPart> parts = List.of(archive, skippedWindows, maintenance, drains);
+  private final List<SnapshotPart> parts = List.of(archive, skippedWindows, maintenance, drains, timings);
   private long firstWindowStartMs = NO_WINDOW;
   private WindowTotals totals = WindowTotals.ZERO;
   private long attempt;
@@ -333,6 +335,10 @@ public final class ClusterState {
     return maintenance.listActivePeriods(getNextWindowStartMs());
   }
 
+  public TimingLog getTimings() {
+    return timings;
+  }
+
   public WindowTotals getTotals() {
     return totals;
   }
@@ -483,6 +489,7 @@ public final class ClusterState {
           firstWindowStartMs != NO_WINDOW
               && canCommit(skip.attempt(), skip.decision().span().startMs())
               && skippedWindows.addDecision(skip.decision());
+      case Command.RecordTiming(WindowTiming timing) -> recordTiming(timing);
       case Command.Fragment fragment -> fragments.addFragment(fragment, this::apply);
       case Command.SupersedeAlarm supersede -> supersedeAlarm(supersede);
       case Command.StartMaintenance start ->
@@ -833,6 +840,14 @@ public final class ClusterState {
     advisories.applyChanges(commit.line(), commit.advisoryChanges(), commit.publishedMs());
     drains.advanceWindow(observations, line.endMs(), commit.publishedMs());
     applyRenames();
+    return true;
+  }
+
+  private boolean recordTiming(WindowTiming timing) {
+    if (timing.getStartMs() >= getNextWindowStartMs()) {
+      return false;
+    }
+    timings.addTiming(timing);
     return true;
   }
 

@@ -1,5 +1,6 @@
 package io.waveline.cluster.state;
 
+import io.waveline.cluster.timing.Timing.WindowTiming;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.routes.WriterStamp;
 import io.waveline.window.AnalysisSettings;
@@ -183,6 +184,12 @@ public sealed interface Command {
    * is current and the span starts at the next window.
    */
   record SkipWindows(long attempt, SkippedWindows.Decision decision) implements Command {}
+
+  /**
+   * Records where the time of a window went. Refused unless the window is committed. Requires
+   * {@link TimingLog#MIN_LOG_VERSION}.
+   */
+  record RecordTiming(WindowTiming timing) implements Command {}
 
   /** A part of a command that is too large for one entry. The last part applies the command. */
   record Fragment(ContentHash commandHash, int index, boolean isLast, byte[] content)

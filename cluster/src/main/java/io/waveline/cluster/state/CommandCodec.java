@@ -1,5 +1,7 @@
 package io.waveline.cluster.state;
 
+import io.waveline.cluster.timing.Timings;
+import io.waveline.cluster.timing.Timing.WindowTiming;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
@@ -40,6 +42,7 @@ final class CommandCodec {
   private static final int CHANGE_AT_REVISION = 22;
   private static final int COMMIT_GAP = 30;
   private static final int SKIP_WINDOWS = 60;
+  private static final int RECORD_TIMING = 70;
   private static final int FRAGMENT = 31;
 
   private static final int APPEND_ROUTES = 40;
@@ -149,6 +152,8 @@ final class CommandCodec {
               .writeLong(gap.publishedMs());
       case Command.SkipWindows skip ->
           skip.decision().writeTo(writer.writeByte(SKIP_WINDOWS).writeVarLong(skip.attempt()));
+      case Command.RecordTiming(WindowTiming timing) ->
+          writer.writeByte(RECORD_TIMING).writeBytes(timing.toByteArray());
       case Command.Fragment fragment -> {
         fragment.commandHash().writeTo(writer.writeByte(FRAGMENT));
         writer
@@ -274,6 +279,8 @@ final class CommandCodec {
               reader.readVarLong(), reader.readLong(), reader.readLong(), reader.readLong());
       case SKIP_WINDOWS ->
           new Command.SkipWindows(reader.readVarLong(), SkippedWindows.Decision.readFrom(reader));
+      case RECORD_TIMING ->
+          new Command.RecordTiming(Timings.parseMessage(WindowTiming.parser(), reader.readBytes()));
       case FRAGMENT ->
           new Command.Fragment(
               ContentHash.readFrom(reader),

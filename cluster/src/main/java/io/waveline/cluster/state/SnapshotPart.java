@@ -12,6 +12,14 @@ interface SnapshotPart {
   /** Returns the stored name, which never changes. */
   String getPartName();
 
+  /**
+   * Returns whether snapshots leave the part out. A member of an earlier release refuses a part
+   * that it does not know, so a new one is omitted until a command has changed it.
+   */
+  default boolean isOmitted() {
+    return false;
+  }
+
   void writeTo(BinaryWriter writer);
 
   /** Resets the part to its state in a new cluster. */
@@ -22,7 +30,7 @@ interface SnapshotPart {
 
   static void writeParts(List<SnapshotPart> parts, BinaryWriter writer) {
     writer.writeList(
-        parts,
+        parts.stream().filter(part -> !part.isOmitted()).toList(),
         (part, output) -> {
           BinaryWriter content = new BinaryWriter();
           part.writeTo(content);

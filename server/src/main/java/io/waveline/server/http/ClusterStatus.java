@@ -1,5 +1,6 @@
 package io.waveline.server.http;
 
+import io.waveline.cluster.timing.Headroom;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.waveline.cluster.Analyzer;
@@ -43,6 +44,7 @@ public record ClusterStatus(
     @Nullable Long firstWindowStartMs,
     @Nullable WindowLine lastWindow,
     @Nullable Skip lastSkip,
+    @Nullable Headroom headroom,
     int openAlarmCount,
     long lastAlarmOffset,
     long alarmEventCount,
@@ -101,6 +103,7 @@ public record ClusterStatus(
         lastSkip == null
             ? null
             : new Skip(lastSkip.span().startMs(), lastSkip.span().endMs(), lastSkip.getReason()),
+        state.getTimings().computeHeadroom(state.getNextWindowStartMs()).orElse(null),
         state.getOpenAlarms().size(),
         state.getLastAlarmOffset(),
         state.getAlarmOffsets().getEventCount(),

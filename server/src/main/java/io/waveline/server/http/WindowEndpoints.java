@@ -1,5 +1,9 @@
 package io.waveline.server.http;
 
+import io.waveline.server.views.WindowTimes;
+import io.waveline.cluster.state.TimingLog;
+import io.waveline.cluster.timing.Timing.WindowTiming;
+import java.util.Comparator;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
@@ -26,6 +30,7 @@ final class WindowEndpoints {
     routes.get("/api/v1/windows", this::listWindows);
     routes.get("/api/v1/windows/{start_ms}", this::getVerdict);
     routes.post("/api/v1/windows/{start_ms}/verify", this::verifyWindow);
+    routes.get("/api/v1/timings", this::listTimings);
   }
 
   private void listWindows(Context context) throws IOException {
@@ -41,6 +46,24 @@ final class WindowEndpoints {
                         .getHistory()
                         .loadWindowLines(
                             last == null ? fromMs : last.startMs() + 1, limit, callback)));
+  }
+
+  private void listTimings(Context context) throws IOException {
+    long fromMs = Requests.getTimeMs(context, "from_ms", Long.MIN_VALUE);
+    long toMs = Requests.getTimeMs(context, "to_ms", Long.MAX_VALUE);
+    long limit = Requests.getLong(context, "limit", DEFAULT_LIMIT, 0, Long.MAX_VALUE);
+    Comparator<WindowTiming> order =
+        Requests.getBoolean(context, "slowest")
+            ? TimingLog.SLOWEST_FIRST
+            : Comparator.comparingLong(WindowTiming::getStartMs);
+    Responses.sendLines(
+        context,
+        node.query(analyzer -> analyzer.getState().getTimings().listTimings()).stream()
+            .filter(timing -> timing.getStartMs() >= fromMs && timing.getStartMs() < toMs)
+            .sorted(order)
+            .limit(limit)
+            .map(WindowTimes::of)
+            .toList());
   }
 
   private void getVerdict(Context context) {

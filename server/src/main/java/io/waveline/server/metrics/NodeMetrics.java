@@ -75,6 +75,7 @@ public final class NodeMetrics {
     collectPeerTraffic(metrics, analyzer.getMessenger());
     collectProgress(metrics, analyzer.getState());
     collectExpiredFeeds(metrics, analyzer.getState());
+    TimingMetrics.collect(metrics, analyzer.getState());
     PipelineMetrics.collect(metrics, analyzer.getPipeline().getStatistics());
     deliveries.stream()
         .collect(Collectors.groupingBy(Delivery::getReceiverName))

@@ -67,6 +67,7 @@ final class WindowCommit {
   private final long attempt;
   private final long startMs;
   private final long frozenAtMs;
+  private final WindowTimer timer;
   private @Nullable List<Part> parts;
   private List<Long> batchHashes = List.of();
   private @Nullable InputCheckpoint inputCheckpoint;
@@ -76,6 +77,11 @@ final class WindowCommit {
 
   private final Upload checkpointUpload = new Upload();
   private final Upload verdictAndManifestUpload = new Upload();
+
+  /** The write that the commit has waited for last. */
+  private String awaitedWrite = "";
+
+  private boolean isStored;
   private boolean isNext;
   private boolean proposing;
   private boolean closed;
@@ -109,7 +115,8 @@ final class WindowCommit {
     }
   }
 
-  WindowCommit(NodeServices services, long attempt, long startMs) {
+  WindowCommit(NodeServices services, long attempt, long startMs, WindowTimer timer) {
+    this.timer = timer;
     this.services = services;
     this.attempt = attempt;
     this.startMs = startMs;
@@ -133,15 +140,13 @@ final class WindowCommit {
             || verdictAndManifestUpload.failing);
   }
 
-  void logProgress(String stage, long byteCount) {
-    LOG.debug(
-        "window {}: {} ({} bytes) {} ms after freezing", startMs, stage, byteCount, getAgeMs());
+  WindowTimer getTimer() {
+    return timer;
   }
 
   void setMessages(FrozenMessages messages) {
     parts = messages.parts();
     batchHashes = messages.batchHashes();
-    logProgress("segments", parts.stream().mapToLong(Part::computeMessageBytes).sum());
     advance();
   }
 
@@ -156,8 +161,10 @@ final class WindowCommit {
   }
 
   void setOutput(Output stepOutput) {
-    logProgress("checkpoint", stepOutput.checkpoint().parts().getFirst().length);
-    logProgress("verdict", stepOutput.encodedVerdict().content().length);
+    timer.finishStage(
+        "encoding",
+        (long) stepOutput.checkpoint().parts().getFirst().length
+            + stepOutput.encodedVerdict().content().length);
     output = stepOutput;
     advance();
   }
@@ -190,6 +197,7 @@ final class WindowCommit {
           EncodedBlob.of(
               new WindowManifest(storedInput, parts, batchHashes, stepOutput.rejected()).encode());
     }
+    recordStorageProgress();
     checkpointUpload.startIfNeeded(
         (onSuccess, onFailure) ->
             services
@@ -207,9 +215,25 @@ final class WindowCommit {
     }
   }
 
+  /** Names the write that held back the manifest, or else the checkpoint's if that ended last. */
+  private void recordStorageProgress() {
+    if (parts == null) {
+      awaitedWrite = "segments";
+    } else if (manifest == null) {
+      awaitedWrite = "input checkpoint";
+    } else if (verdictAndManifestUpload.lease == null) {
+      awaitedWrite = awaitedWrite.isEmpty() ? "verdict" : awaitedWrite;
+    } else if (checkpointUpload.lease == null) {
+      awaitedWrite = "checkpoint";
+    } else if (!isStored) {
+      isStored = true;
+      timer.finishStage("storage", services.loop().getMonotonicMs(), awaitedWrite);
+    }
+  }
+
   private void proposeCommit(Output stepOutput, EncodedBlob encodedManifest, Lease blobLease) {
     proposing = true;
-    logProgress("proposal", encodedManifest.content().length);
+    LOG.debug("window {}: proposal {} ms after freezing", startMs, getAgeMs());
     Command.CommitWindow commit =
         new Command.CommitWindow(
             attempt,

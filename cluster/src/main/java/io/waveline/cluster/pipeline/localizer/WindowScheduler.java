@@ -54,6 +54,7 @@ public final class WindowScheduler {
   private final Deque<WindowCommit> frozenWindows = new ArrayDeque<>();
   private final Set<String> proposedSenderIds = new HashSet<>();
   private final LoadTracker loads;
+  private final InputArrivals arrivals;
   private final SpeedComparison speeds;
   private StepRunner steps;
   private List<ShardLoad> probedLoads = List.of();
@@ -91,6 +92,7 @@ public final class WindowScheduler {
             RouteFeedTimer.selectSenderDelays(assignment.senderDelays()),
             DiscoveryTimer.createTimer(
                 state, assignment.senderDelays(), () -> DrainTimer.getClusterTimeMs(services)));
+    this.arrivals = new InputArrivals(services, assignment.attempt());
     this.drains = new DrainTimer(services);
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
     this.speeds = new SpeedComparison(services, root, assignment.attempt());
@@ -124,6 +126,7 @@ public final class WindowScheduler {
     if (senders.acceptHeartbeat(heartbeat, openWindowMs)) {
       logSenderChanges();
     }
+    arrivals.recordHeartbeat(heartbeat, senders.findDeliveredMs());
     freezeDeliveredWindows();
   }
 
@@ -132,6 +135,7 @@ public final class WindowScheduler {
         && frozenWindows.getFirst().getStartMs() < state.getNextWindowStartMs()) {
       WindowCommit committed = frozenWindows.remove();
       committed.close();
+      committed.getTimer().finishCommit();
       skipper.recordCommit(committed.getStartMs());
       counters.localizedWindowCount++;
       counters.publicationTimeMs += committed.getAgeMs();
@@ -149,6 +153,7 @@ public final class WindowScheduler {
     ageMs += TICK_MS;
     senders.advanceTime(TICK_MS);
     senders.advanceDiscovery(TICK_MS, services.membership().isReady());
+    arrivals.recordTimeout("unknown senders", senders.findDeliveredMs());
     long startMs = findOpenWindowMs();
     routeFeeds.onTick(startMs);
     drains.onTick();
@@ -160,7 +165,7 @@ public final class WindowScheduler {
             frozenWindows.isEmpty() ? TICK_MS : 0,
             startMs + Windows.LENGTH_MS,
             routeFeeds.predictWatermarkMs());
-        senders.expireSenders(startMs + Windows.LENGTH_MS);
+        expireSenders(startMs + Windows.LENGTH_MS);
       }
     }
     if (frozenWindows.size() == 1) {
@@ -221,6 +226,15 @@ public final class WindowScheduler {
     frozenWindows.forEach(WindowCommit::close);
   }
 
+  private void expireSenders(long endMs) {
+    SortedSet<String> expiredIds = senders.listRegisteredIds();
+    senders.expireSenders(endMs);
+    expiredIds.removeAll(senders.listRegisteredIds());
+    if (!expiredIds.isEmpty()) {
+      arrivals.recordTimeout("sender " + expiredIds.getFirst(), senders.findDeliveredMs());
+    }
+  }
+
   private long findOpenWindowMs() {
     return openWindowMs != NO_WINDOW || ageMs < FIRST_WINDOW_DELAY_MS
         ? openWindowMs
@@ -247,6 +261,7 @@ public final class WindowScheduler {
               services, root, assignment, loads, watchdog, () -> !followsFailedAttempt());
       steps.start();
     }
+    arrivals.recordRoutes();
     skipper.measureServiceTime();
     if (!closed && frozenWindows.isEmpty()) {
       skipper.skipWindowsIfDue();
@@ -259,7 +274,7 @@ public final class WindowScheduler {
         break;
       }
       openWindowMs = startMs + Windows.LENGTH_MS;
-      WindowCommit window = new WindowCommit(services, assignment.attempt(), startMs);
+      WindowCommit window = new WindowCommit(services, assignment.attempt(), startMs, arrivals.startTimer(startMs, openWindowMs));
       frozenWindows.add(window);
       if (assignment.stepFailures().getRemedy(startMs) == StepFailures.Remedy.NONE
           && !isSkipped(startMs)) {

@@ -79,6 +79,17 @@ public final class LocalAnalyses {
         analyses.values().stream().mapToLong(LocalAnalysis::countReadyBytes).sum());
   }
 
+  /** Returns the time that the workers need for all batches of a window, or 0 if unknown. */
+  long estimateDurationMs(long startMs) {
+    LocalAnalysis analysis = analyses.get(startMs);
+    return analysis == null ? 0 : costs.estimateDurationMs(analysis.countBytes());
+  }
+
+  /** Returns whether this node owns a shard in the present attempt. */
+  boolean hasShards() {
+    return !ownedShards.isEmpty();
+  }
+
   /** Starts the work on a window that is still filling. */
   void setModel(long startMs, byte[] model) {
     if (startMs >= services.state().getNextAnalyzedWindowMs()) {

@@ -50,6 +50,7 @@ public final class TreeNode {
   private final Set<Suspicion> suspicions = new LinkedHashSet<>();
   private final NavigableSet<Long> frozenWindows = new TreeSet<>();
   private final LocalAnalyses analyses;
+  private final AnswerTimes answerTimes;
 
   /** How far each participant has lagged in all rounds of the present step together. */
   private final Map<Integer, Long> stepLagsMs = new HashMap<>();
@@ -112,6 +113,7 @@ public final class TreeNode {
     this.owner = owner;
     this.attempt = assignment.attempt();
     this.analyses = analyses;
+    this.answerTimes = new AnswerTimes(services.localId());
 
     List<List<Assignment.Node>> zones = assignment.groupParticipantsByZone();
     List<Integer> participantIds =
@@ -218,6 +220,7 @@ public final class TreeNode {
                               .writeVarLong(services.localId())
                               .writeVarLong(durationMs)
                               .toByteArray()));
+      case TIMINGS -> onResult.accept(answerTimes.encodeTimings(request.windowStartMs()));
       case LOAD -> onResult.accept(analyses.encodeLoad(request.windowStartMs()));
       case FIND_MESSAGES ->
           onResult.accept(
@@ -270,11 +273,19 @@ public final class TreeNode {
    * the longest round they go on while slower owners finish.
    */
   private void answerQuery(TreeRequest request, Consumer<byte[]> onResult) {
+    long startMs = request.windowStartMs();
+    long receivedMs = services.loop().getMonotonicMs();
     analyses.setPaused(true);
     analyses.answerQuery(
-        request.windowStartMs(),
+        startMs,
         request.query(),
         summary -> {
+          if (analyses.hasShards()) {
+            answerTimes.recordAnswer(
+                startMs,
+                services.loop().getMonotonicMs() - receivedMs,
+                analyses.estimateDurationMs(startMs));
+          }
           onResult.accept(summary);
           if (stepRoundCount < Localizer.LONGEST_ROUND) {
             analyses.setPaused(false);
