@@ -62,6 +62,9 @@ public interface EventLoop extends Executor {
    */
   void probeCompute(int repeatCount, LongConsumer onDurationMs);
 
+  /** Returns the CPU time that the compute pool has used. Work that is blocked adds none. */
+  long getComputeCpuMs();
+
   /** Returns the compute pool, for offloaded work that divides itself. Thread-safe. */
   Executor getComputeExecutor();
 

@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline;
 
+import java.util.function.LongUnaryOperator;
 import io.waveline.cluster.pipeline.node.StepFactory;
 import io.waveline.detector.shard.CounterPool;
 import io.waveline.detector.step.InProcessStep;
@@ -46,6 +47,8 @@ public final class FailingSteps {
 
   private final Set<SimulatedMachine> stalledMachines = new HashSet<>();
   private final Map<SimulatedMachine, Integer> slowdowns = new HashMap<>();
+  private final Set<SimulatedMachine> stalledLocalizerMachines = new HashSet<>();
+  private LongUnaryOperator localizerCostsMs = _ -> 0;
   private int killCount;
   private long workerCostMs;
 
@@ -62,6 +65,15 @@ public final class FailingSteps {
     workerCostMs = costMs;
   }
 
+  /** Sets the virtual time that the localizer takes, as a function of the window's start. */
+  void setLocalizerCostsMs(LongUnaryOperator costsMs) {
+    localizerCostsMs = costsMs;
+  }
+
+  void stallLocalizerOn(SimulatedMachine machine) {
+    stalledLocalizerMachines.add(machine);
+  }
+
   void repairWindow(long startMs) {
     modesByWindow.remove(startMs);
   }
@@ -74,7 +86,7 @@ public final class FailingSteps {
     stalledMachines.add(machine);
   }
 
-  /** Multiplies the time that each later worker takes on {@code machine}. */
+  /** Multiplies the time that each later worker or localizer takes on {@code machine}. */
   void slowWorkersOn(SimulatedMachine machine, int factor) {
     slowdowns.put(machine, factor);
   }
@@ -103,6 +115,9 @@ public final class FailingSteps {
           killDuringStep(machine, killProcess);
           throw new InjectedFailure();
         }
+        machine.blockComputationMs(stalledLocalizerMachines.contains(machine) ? 200_000 : 0);
+        machine.chargeComputeTimeMs(
+            localizerCostsMs.applyAsLong(context.startMs()) * slowdowns.getOrDefault(machine, 1));
         return StepFactory.super.createLocalizer(context, checkpoint, parallelism);
       }
 
@@ -115,10 +130,8 @@ public final class FailingSteps {
       @Override
       public WindowWorker createWorker(WindowContext context, CounterPool pool) {
         queriedWindows.add(context.startMs());
-        machine.chargeComputeTimeMs(
-            stalledMachines.contains(machine)
-                ? 200_000
-                : workerCostMs * slowdowns.getOrDefault(machine, 1));
+        machine.blockComputationMs(stalledMachines.contains(machine) ? 200_000 : 0);
+        machine.chargeComputeTimeMs(workerCostMs * slowdowns.getOrDefault(machine, 1));
         Mode mode = modesByWindow.get(context.startMs());
         boolean isKilled =
             mode == Mode.WORKER_IS_ALWAYS_KILLED

@@ -90,6 +90,13 @@ public final class SimulatedMachine {
     }
   }
 
+  /** Lets the offloaded computation that calls this wait for {@code durationMs} without CPU time. */
+  public void blockComputationMs(long durationMs) {
+    if (process != null) {
+      process.blockComputationUs(1000 * durationMs);
+    }
+  }
+
   /** Sets how long each offloaded I/O work item takes. */
   public void setDiskLatencyMs(double minimumMs, double maximumMs) {
     diskLatency = new Latency(minimumMs, maximumMs);

@@ -37,6 +37,8 @@ final class SimulatedProcess implements EventLoop, Network {
   private boolean alive = true;
   private boolean paused;
   private long chargedUs;
+  private long blockedUs;
+  private long totalChargedUs;
   private long busyUntilUs;
 
   SimulatedProcess(Simulation simulation, SimulatedMachine machine) {
@@ -85,10 +87,14 @@ final class SimulatedProcess implements EventLoop, Network {
         machine.getComputeLatency().drawUs(random),
         () -> {
           chargedUs = 0;
+          blockedUs = 0;
           T result = work.get();
-          if (chargedUs == 0) {
+          if (blockedUs > 0) {
+            executeAfter(blockedUs, () -> onResult.accept(result));
+          } else if (chargedUs == 0) {
             execute(() -> onResult.accept(result));
           } else {
+            totalChargedUs += chargedUs;
             busyUntilUs = Math.max(busyUntilUs, simulation.getNowUs()) + chargedUs;
             executeAfter(busyUntilUs - simulation.getNowUs(), () -> onResult.accept(result));
           }
@@ -97,6 +103,15 @@ final class SimulatedProcess implements EventLoop, Network {
 
   void chargeComputeTimeUs(long durationUs) {
     chargedUs += durationUs;
+  }
+
+  void blockComputationUs(long durationUs) {
+    blockedUs += durationUs;
+  }
+
+  @Override
+  public long getComputeCpuMs() {
+    return (totalChargedUs - Math.max(0, busyUntilUs - simulation.getNowUs())) / 1000;
   }
 
   /** The work takes effect at the end of its latency, so that a power loss before then loses it. */

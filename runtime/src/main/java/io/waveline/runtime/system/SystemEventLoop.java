@@ -1,5 +1,6 @@
 package io.waveline.runtime.system;
 
+import java.util.concurrent.ThreadFactory;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.waveline.runtime.EventLoop;
 import java.io.IOException;
@@ -31,6 +32,7 @@ final class SystemEventLoop implements EventLoop {
 
   private final ScheduledExecutorService executor;
   private final int computeThreadCount;
+  private final MeteredThreadFactory computeThreads;
   private final ExecutorService computePool;
   private final ExecutorService ioPool;
   private final ExecutorService resolverPool;
@@ -42,7 +44,8 @@ final class SystemEventLoop implements EventLoop {
   SystemEventLoop(String name, ScheduledExecutorService executor, int computeThreadCount) {
     this.executor = executor;
     this.computeThreadCount = computeThreadCount;
-    computePool = createPool(name + "-compute", computeThreadCount);
+    computeThreads = new MeteredThreadFactory(new DefaultThreadFactory(name + "-compute", true));
+    computePool = createPool(computeThreads, computeThreadCount);
     ioPool = createPool(name + "-io", IO_THREAD_COUNT);
     resolverPool = createPool(name + "-resolver", RESOLVER_THREAD_COUNT);
     probePool = createPool(name + "-probe", 1);
@@ -117,6 +120,11 @@ final class SystemEventLoop implements EventLoop {
   }
 
   @Override
+  public long getComputeCpuMs() {
+    return computeThreads.sampleCpuMs();
+  }
+
+  @Override
   public Executor getComputeExecutor() {
     return task -> submit(computePool, task);
   }
@@ -176,6 +184,10 @@ final class SystemEventLoop implements EventLoop {
   }
 
   private static ExecutorService createPool(String name, int threadCount) {
+    return createPool(new DefaultThreadFactory(name, true), threadCount);
+  }
+
+  private static ExecutorService createPool(ThreadFactory threads, int threadCount) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threadCount,
@@ -183,7 +195,7 @@ final class SystemEventLoop implements EventLoop {
             IDLE_THREAD_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory(name, true));
+            threads);
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

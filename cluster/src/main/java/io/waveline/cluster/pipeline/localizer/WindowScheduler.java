@@ -3,6 +3,8 @@ package io.waveline.cluster.pipeline.localizer;
 import static io.waveline.cluster.pipeline.node.NodeServices.TICK_MS;
 import static io.waveline.cluster.state.ClusterState.NO_WINDOW;
 
+import io.waveline.cluster.pipeline.localizer.LocalizerWatchdog.Activity;
+import io.waveline.cluster.timing.SpeedComparison;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.node.PipelineCounters;
 import io.waveline.cluster.pipeline.protocol.Assignment;
@@ -55,7 +57,6 @@ public final class WindowScheduler {
   private final Set<String> proposedSenderIds = new HashSet<>();
   private final LoadTracker loads;
   private final InputArrivals arrivals;
-  private final SpeedComparison speeds;
   private StepRunner steps;
   private List<ShardLoad> probedLoads = List.of();
 
@@ -95,7 +96,6 @@ public final class WindowScheduler {
     this.arrivals = new InputArrivals(services, assignment.attempt());
     this.drains = new DrainTimer(services);
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
-    this.speeds = new SpeedComparison(services, root, assignment.attempt());
     this.loads = new LoadTracker(services.loop(), root, assignment);
     this.steps =
         new StepRunner(services, root, assignment, loads, watchdog, () -> !followsFailedAttempt());
@@ -171,21 +171,16 @@ public final class WindowScheduler {
     if (frozenWindows.size() == 1) {
       loads.onTick();
     }
-    speeds.onTick(frozenWindows.isEmpty());
     probeOwners();
     logSenderChanges();
     freezeDeliveredWindows();
 
-    boolean awaitsStorage =
-        !frozenWindows.isEmpty() && frozenWindows.getFirst().isAwaitingStorage();
-    if (services.membership().isReady() && (awaitsStorage || steps.isWorkingLocally())) {
-      watchdog.addWait(TICK_MS);
-    }
+    watchSpeed();
   }
 
   public List<Suspicion> listSuspicions() {
     List<Suspicion> suspicions = new ArrayList<>();
-    if (watchdog.isExpired() || speeds.isLocalizerSlow()) {
+    if (watchdog.isExpired()) {
       suspicions.add(new Suspicion(services.localId(), Cause.STALLED));
     }
     for (int nodeIndex : senders.listUnreachableNodeIndexes(assignment.nodes().size())) {
@@ -224,6 +219,34 @@ public final class WindowScheduler {
     closed = true;
     steps.close();
     frozenWindows.forEach(WindowCommit::close);
+  }
+
+  private void watchSpeed() {
+    long windowAgeMs = frozenWindows.isEmpty() ? 0 : frozenWindows.getFirst().getAgeMs();
+    if (watchdog.advanceTick(classifyActivity(), windowAgeMs)) {
+      root.gatherResults(
+          TreeRequest.withoutQuery(TreeRequest.Type.BENCHMARK, assignment.attempt(), 0),
+          answers ->
+              answers
+                  .map(SpeedComparison::decode)
+                  .ifPresent(speeds -> watchdog.recordComparison(speeds, services.localId())));
+    }
+  }
+
+  private Activity classifyActivity() {
+    if (frozenWindows.isEmpty()) {
+      return Activity.IDLE;
+    }
+    if (!services.membership().isReady()) {
+      return Activity.WAITING;
+    }
+    if (frozenWindows.getFirst().isAwaitingStorage()) {
+      return Activity.BLOCKED;
+    }
+    if (!steps.isWorkingLocally()) {
+      return Activity.WAITING;
+    }
+    return root.isComputing() ? Activity.COMPUTING : Activity.BLOCKED;
   }
 
   private void expireSenders(long endMs) {

@@ -22,7 +22,7 @@ public record TreeRequest(Type type, long attempt, long windowStartMs, byte[] qu
     MODEL,
     /** Answered with what owners have counted before the freeze. The first query gets the rest. */
     PARTIAL_COUNTS,
-    /** Answered by each participant with its id and the duration of a fixed computation. */
+    /** Answered by each participant with its {@code SpeedProbes}. */
     BENCHMARK,
     /** Answered by each owner with its {@code OwnerTimings} of a window whose step has ended. */
     TIMINGS

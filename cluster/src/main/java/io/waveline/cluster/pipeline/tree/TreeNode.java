@@ -1,5 +1,9 @@
 package io.waveline.cluster.pipeline.tree;
 
+import io.waveline.cluster.timing.Timing.SpeedProbes;
+import io.waveline.cluster.timing.Timing.SpeedProbe;
+import io.waveline.cluster.timing.SpeedComparison;
+import java.util.LinkedHashMap;
 import io.waveline.cluster.pipeline.ingest.ShardOwner;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.Assignment;
@@ -30,19 +34,20 @@ import java.util.function.Consumer;
  */
 public final class TreeNode {
 
-  /** How long a participant may lag behind the faster half of its siblings. */
+  /** How long a participant may lag behind the faster half of its siblings, unless it is busy. */
   private static final long STRAGGLER_TIMEOUT_MS = 12_000;
 
   /** Added for each level below a node, so that the straggler's own parent notices it first. */
   private static final long STRAGGLER_TIMEOUT_PER_LEVEL_MS = 5_000;
 
-  /** Outlasts a time slice, so that a machine with a share of a core is seen as slow. */
-  private static final int BENCHMARK_REPEAT_COUNT = 300;
+  /** Below this CPU time for each unit of time, the compute pool is idle or blocked. */
+  private static final double MIN_BUSY_THREAD_COUNT = 0.05;
 
   private final NodeServices services;
   private final PipelineChannel channel;
   private final ShardOwner owner;
   private final long attempt;
+  private final boolean isRoot;
 
   private final List<Integer> childIds;
   private final long stragglerTimeoutMs;
@@ -57,6 +62,10 @@ public final class TreeNode {
 
   private long stepWindowMs;
   private int stepRoundCount;
+  private int runningMergeCount;
+  private long computeCpuMs;
+  private long cpuSampleTimeMs;
+  private double busyThreadCount;
   private boolean closed;
 
   /** One request, and the results that have arrived for it. */
@@ -64,7 +73,7 @@ public final class TreeNode {
     final TreeRequest request;
     final Consumer<Optional<List<byte[]>>> responder;
     final Set<Integer> pendingIds = new LinkedHashSet<>(childIds);
-    final List<byte[]> results = new ArrayList<>();
+    final Map<Integer, byte[]> resultsById = new LinkedHashMap<>();
     final Map<Integer, Long> lagsMs;
 
     Gather(TreeRequest request, Consumer<Optional<List<byte[]>>> responder) {
@@ -79,13 +88,16 @@ public final class TreeNode {
         return;
       }
       if (result.length > 0) {
-        results.add(result);
+        resultsById.put(memberId, result);
       }
       if (!pendingIds.isEmpty()) {
         return;
       }
       gathers.remove(this);
-      responder.accept(Optional.of(results));
+      if (request.type() == TreeRequest.Type.BENCHMARK) {
+        renewTimeoutsOfBusyMembers(resultsById);
+      }
+      responder.accept(Optional.of(List.copyOf(resultsById.values())));
       if (request.type() == TreeRequest.Type.QUERY) {
         analyses.setPaused(false);
       }
@@ -113,6 +125,9 @@ public final class TreeNode {
     this.owner = owner;
     this.attempt = assignment.attempt();
     this.analyses = analyses;
+    this.isRoot = assignment.getLocalizer().id() == services.localId();
+    this.computeCpuMs = services.loop().getComputeCpuMs();
+    this.cpuSampleTimeMs = services.loop().getMonotonicMs();
     this.answerTimes = new AnswerTimes(services.localId());
 
     List<List<Assignment.Node>> zones = assignment.groupParticipantsByZone();
@@ -148,16 +163,19 @@ public final class TreeNode {
       TreeRequest request, List<byte[]> results, Consumer<Optional<byte[]>> responder) {
     if (results.size() == 1) {
       responder.accept(Optional.of(results.getFirst()));
-    } else if ((request.type() == TreeRequest.Type.QUERY
-            || request.type() == TreeRequest.Type.PARTIAL_COUNTS)
+    } else if (isSummarized(request)
         && !results.isEmpty()) {
+      runningMergeCount++;
       services
           .stepExecutor()
           .offload(
               attempt,
               request.windowStartMs(),
               () -> Optional.of(Summaries.merge(results)),
-              responder);
+              merged -> {
+                runningMergeCount--;
+                responder.accept(merged);
+              });
     } else {
       BinaryWriter concatenation = new BinaryWriter();
       results.forEach(concatenation::writeRaw);
@@ -209,17 +227,7 @@ public final class TreeNode {
           answerQuery(request, onResult);
         }
       }
-      case BENCHMARK ->
-          services
-              .loop()
-              .probeCompute(
-                  BENCHMARK_REPEAT_COUNT,
-                  durationMs ->
-                      onResult.accept(
-                          new BinaryWriter()
-                              .writeVarLong(services.localId())
-                              .writeVarLong(durationMs)
-                              .toByteArray()));
+      case BENCHMARK -> measureSpeed(onResult);
       case TIMINGS -> onResult.accept(answerTimes.encodeTimings(request.windowStartMs()));
       case LOAD -> onResult.accept(analyses.encodeLoad(request.windowStartMs()));
       case FIND_MESSAGES ->
@@ -246,7 +254,13 @@ public final class TreeNode {
                     && gather.pendingIds.stream().anyMatch(childIds::contains));
   }
 
+  /** Returns whether the compute pool used CPU time in the last tick. */
+  public boolean isComputing() {
+    return busyThreadCount >= MIN_BUSY_THREAD_COUNT;
+  }
+
   public void detectFailures() {
+    sampleComputeCpu();
     Set<Integer> awaitedIds = new LinkedHashSet<>();
     for (Gather gather : gathers) {
       awaitedIds.addAll(gather.pendingIds);
@@ -289,6 +303,65 @@ public final class TreeNode {
           onResult.accept(summary);
           if (stepRoundCount < Localizer.LONGEST_ROUND) {
             analyses.setPaused(false);
+          }
+        });
+  }
+
+  private void sampleComputeCpu() {
+    long cpuMs = services.loop().getComputeCpuMs();
+    long nowMs = services.loop().getMonotonicMs();
+    busyThreadCount = (double) (cpuMs - computeCpuMs) / (double) Math.max(1, nowMs - cpuSampleTimeMs);
+    computeCpuMs = cpuMs;
+    cpuSampleTimeMs = nowMs;
+  }
+
+  private void measureSpeed(Consumer<byte[]> onResult) {
+    services
+        .loop()
+        .probeCompute(
+            SpeedComparison.PROBE_REPEAT_COUNT,
+            durationMs ->
+                onResult.accept(
+                    SpeedProbes.newBuilder()
+                        .addProbes(
+                            SpeedProbe.newBuilder()
+                                .setMemberId(services.localId())
+                                .setDurationMs(durationMs)
+                                .setThreadCount(services.loop().getComputeThreadCount())
+                                .setBusyThreadCount(busyThreadCount)
+                                .setIsWorking(isComputing() && hasPendingWork()))
+                        .build()
+                        .toByteArray()));
+  }
+
+  /** The root's step competes with all of its answers. */
+  private boolean hasPendingWork() {
+    return isRoot
+        || runningMergeCount > 0
+        || gathers.stream()
+            .anyMatch(
+                gather ->
+                    isSummarized(gather.request) && gather.pendingIds.contains(services.localId()));
+  }
+
+  private static boolean isSummarized(TreeRequest request) {
+    return request.type() == TreeRequest.Type.QUERY
+        || request.type() == TreeRequest.Type.PARTIAL_COUNTS;
+  }
+
+  /**
+   * A subtree with a busy member is late because of the amount of its work, which another node
+   * would have too. Its other members are judged by their own parents.
+   */
+  private void renewTimeoutsOfBusyMembers(Map<Integer, byte[]> probesByMemberId) {
+    SpeedComparison speeds = SpeedComparison.decode(List.copyOf(probesByMemberId.values()));
+    probesByMemberId.forEach(
+        (memberId, probes) -> {
+          if (SpeedComparison.decode(List.of(probes)).probes().stream().anyMatch(speeds::isBusy)) {
+            stepLagsMs.remove(memberId);
+            gathers.stream()
+                .filter(gather -> gather.request.type() != TreeRequest.Type.PROBE)
+                .forEach(gather -> gather.lagsMs.remove(memberId));
           }
         });
   }
