@@ -84,7 +84,8 @@ public final class ClusterState {
   private final DrainLog drains = new DrainLog(this::getLogVersion, maintenance);
   private final TimingLog timings = new TimingLog();
   private final CommandFragments fragments = new CommandFragments();
-  private final List<SnapshotPart> parts = List.of(archive, skippedWindows, maintenance, drains, timings);
+  private final List<SnapshotPart> parts =
+      List.of(archive, skippedWindows, maintenance, drains, timings);
   private long firstWindowStartMs = NO_WINDOW;
   private WindowTotals totals = WindowTotals.ZERO;
   private long attempt;

@@ -1,7 +1,7 @@
 package io.waveline.cluster.state;
 
-import io.waveline.cluster.timing.Timings;
 import io.waveline.cluster.timing.Timing.WindowTiming;
+import io.waveline.cluster.timing.Timings;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;

@@ -31,7 +31,8 @@ public record SpeedComparison(List<SpeedProbe> probes) {
     return new SpeedComparison(
         answers.stream()
             .flatMap(
-                answer -> Timings.parseMessage(SpeedProbes.parser(), answer).getProbesList().stream())
+                answer ->
+                    Timings.parseMessage(SpeedProbes.parser(), answer).getProbesList().stream())
             .toList());
   }
 

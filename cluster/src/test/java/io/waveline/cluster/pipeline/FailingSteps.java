@@ -1,6 +1,5 @@
 package io.waveline.cluster.pipeline;
 
-import java.util.function.LongUnaryOperator;
 import io.waveline.cluster.pipeline.node.StepFactory;
 import io.waveline.detector.shard.CounterPool;
 import io.waveline.detector.step.InProcessStep;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Makes steps fail, as a bug in the analysis or a lack of memory would, and records which ones ran.

@@ -107,7 +107,10 @@ class SlowWorkTest {
   /** Returns just before window 3 is due. */
   private void startCluster(int nodeCount) {
     cluster = new PipelineCluster(nodeCount);
-    cluster.listRunningIds().forEach(id -> throttleMachine(id, 1));
+    for (int id : cluster.listRunningIds()) {
+      cluster.getMachine(id).setComputeThreadCount(4);
+      throttleMachine(id, 1);
+    }
     sender = cluster.startSender();
     state = cluster.getAnalyzer(cluster.getLeaderId()).getState();
     startTimeMs = cluster.simulation.getNowMs();
@@ -145,7 +148,6 @@ class SlowWorkTest {
       sendDueWindows();
       cluster.simulation.runFor(100);
     }
-    System.out.println("MEASURED " + new Throwable().getStackTrace()[1].getMethodName() + " " + cluster.listRunningIds().size() + " " + (cluster.simulation.getNowMs() - fromMs) + " attempt " + state.getAttempt());
     return cluster.simulation.getNowMs() - fromMs;
   }
 

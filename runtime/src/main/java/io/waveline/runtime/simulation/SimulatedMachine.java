@@ -90,7 +90,9 @@ public final class SimulatedMachine {
     }
   }
 
-  /** Lets the offloaded computation that calls this wait for {@code durationMs} without CPU time. */
+  /**
+   * Lets the offloaded computation that calls this wait for {@code durationMs} without CPU time.
+   */
   public void blockComputationMs(long durationMs) {
     if (process != null) {
       process.blockComputationUs(1000 * durationMs);

@@ -1,6 +1,5 @@
 package io.waveline.runtime.system;
 
-import java.util.concurrent.ThreadFactory;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.waveline.runtime.EventLoop;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

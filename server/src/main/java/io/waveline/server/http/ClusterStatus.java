@@ -1,6 +1,5 @@
 package io.waveline.server.http;
 
-import io.waveline.cluster.timing.Headroom;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.waveline.cluster.Analyzer;
@@ -9,6 +8,7 @@ import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.RouteLog;
 import io.waveline.cluster.state.SkippedWindows;
+import io.waveline.cluster.timing.Headroom;
 import io.waveline.consensus.Membership;
 import io.waveline.runtime.Endpoint;
 import io.waveline.server.monitoring.ExpiredRouteFeed;

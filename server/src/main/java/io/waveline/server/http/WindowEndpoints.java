@@ -1,9 +1,5 @@
 package io.waveline.server.http;
 
-import io.waveline.server.views.WindowTimes;
-import io.waveline.cluster.state.TimingLog;
-import io.waveline.cluster.timing.Timing.WindowTiming;
-import java.util.Comparator;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
@@ -11,9 +7,13 @@ import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.History;
+import io.waveline.cluster.state.TimingLog;
+import io.waveline.cluster.timing.Timing.WindowTiming;
 import io.waveline.server.NodeAccess;
+import io.waveline.server.views.WindowTimes;
 import io.waveline.window.verdict.Verdict;
 import java.io.IOException;
+import java.util.Comparator;
 
 /** Published windows and their verdicts. */
 final class WindowEndpoints {

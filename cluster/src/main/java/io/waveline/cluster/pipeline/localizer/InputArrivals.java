@@ -67,7 +67,8 @@ final class InputArrivals {
    */
   WindowTimer startTimer(long startMs, long deliveredMs) {
     WindowTimer timer =
-        new WindowTimer(services, attempt, startMs, takeWatermarkTimeMs(startMs + Windows.LENGTH_MS));
+        new WindowTimer(
+            services, attempt, startMs, takeWatermarkTimeMs(startMs + Windows.LENGTH_MS));
     timer.finishOptionalStage("failover", attemptStartMs, "attempt " + attempt);
     Advance lastSender = takeAdvance(allSenders, deliveredMs);
     timer.finishStage("senders", lastSender.timeMs(), lastSender.source());

@@ -91,7 +91,8 @@ public final class LocalizerWatchdog {
             || (lagMs == limitMs && slowCount >= MAX_SLOW_COUNT)
             || (!hasSlowFirstWindow && severelySlowCount >= MAX_SEVERELY_SLOW_COUNT);
 
-    needsComparison |= activity != Activity.IDLE && Math.max(windowAgeMs, lagMs) >= Windows.LENGTH_MS;
+    needsComparison |=
+        activity != Activity.IDLE && Math.max(windowAgeMs, lagMs) >= Windows.LENGTH_MS;
     comparisonAgeMs += TICK_MS;
     if (isComparing || !isComparisonDue(activity)) {
       return false;

@@ -4,7 +4,6 @@ import static io.waveline.cluster.pipeline.node.NodeServices.TICK_MS;
 import static io.waveline.cluster.state.ClusterState.NO_WINDOW;
 
 import io.waveline.cluster.pipeline.localizer.LocalizerWatchdog.Activity;
-import io.waveline.cluster.timing.SpeedComparison;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.node.PipelineCounters;
 import io.waveline.cluster.pipeline.protocol.Assignment;
@@ -19,6 +18,7 @@ import io.waveline.cluster.pipeline.tree.TreeNode;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommittedWindow;
+import io.waveline.cluster.timing.SpeedComparison;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.protocol.Frame;
@@ -297,7 +297,9 @@ public final class WindowScheduler {
         break;
       }
       openWindowMs = startMs + Windows.LENGTH_MS;
-      WindowCommit window = new WindowCommit(services, assignment.attempt(), startMs, arrivals.startTimer(startMs, openWindowMs));
+      WindowCommit window =
+          new WindowCommit(
+              services, assignment.attempt(), startMs, arrivals.startTimer(startMs, openWindowMs));
       frozenWindows.add(window);
       if (assignment.stepFailures().getRemedy(startMs) == StepFailures.Remedy.NONE
           && !isSkipped(startMs)) {

@@ -101,7 +101,8 @@ final class WindowTimer {
     return answer -> {
       answer.ifPresent(
           encoded ->
-              addOwnerTimings(Timings.parseMessage(OwnerTimings.parser(), encoded).getOwnersList()));
+              addOwnerTimings(
+                  Timings.parseMessage(OwnerTimings.parser(), encoded).getOwnersList()));
       awaitsOwners = false;
       proposeIfComplete();
     };

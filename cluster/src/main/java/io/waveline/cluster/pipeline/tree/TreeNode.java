@@ -1,9 +1,5 @@
 package io.waveline.cluster.pipeline.tree;
 
-import io.waveline.cluster.timing.Timing.SpeedProbes;
-import io.waveline.cluster.timing.Timing.SpeedProbe;
-import io.waveline.cluster.timing.SpeedComparison;
-import java.util.LinkedHashMap;
 import io.waveline.cluster.pipeline.ingest.ShardOwner;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.Assignment;
@@ -11,11 +7,14 @@ import io.waveline.cluster.pipeline.protocol.AttemptReport.Cause;
 import io.waveline.cluster.pipeline.protocol.AttemptReport.Suspicion;
 import io.waveline.cluster.pipeline.protocol.PipelineChannel;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
+import io.waveline.cluster.timing.SpeedComparison;
+import io.waveline.cluster.timing.Timing.SpeedProbe;
+import io.waveline.cluster.timing.Timing.SpeedProbes;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.step.Localizer;
 import io.waveline.detector.step.Summaries;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -163,8 +162,7 @@ public final class TreeNode {
       TreeRequest request, List<byte[]> results, Consumer<Optional<byte[]>> responder) {
     if (results.size() == 1) {
       responder.accept(Optional.of(results.getFirst()));
-    } else if (isSummarized(request)
-        && !results.isEmpty()) {
+    } else if (isSummarized(request) && !results.isEmpty()) {
       runningMergeCount++;
       services
           .stepExecutor()
@@ -310,7 +308,8 @@ public final class TreeNode {
   private void sampleComputeCpu() {
     long cpuMs = services.loop().getComputeCpuMs();
     long nowMs = services.loop().getMonotonicMs();
-    busyThreadCount = (double) (cpuMs - computeCpuMs) / (double) Math.max(1, nowMs - cpuSampleTimeMs);
+    busyThreadCount =
+        (double) (cpuMs - computeCpuMs) / (double) Math.max(1, nowMs - cpuSampleTimeMs);
     computeCpuMs = cpuMs;
     cpuSampleTimeMs = nowMs;
   }

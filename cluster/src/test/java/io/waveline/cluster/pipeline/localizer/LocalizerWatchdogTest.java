@@ -72,7 +72,12 @@ class LocalizerWatchdogTest {
   private void runFor(long durationMs, Activity activity, double slowdown) {
     for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += TICK_MS) {
       if (watchdog.advanceTick(activity, elapsedMs)) {
-        SpeedProbe peer = SpeedProbe.newBuilder().setThreadCount(4).setMemberId(1).setDurationMs(PROBE_MS).build();
+        SpeedProbe peer =
+            SpeedProbe.newBuilder()
+                .setThreadCount(4)
+                .setMemberId(1)
+                .setDurationMs(PROBE_MS)
+                .build();
         SpeedProbe local =
             SpeedProbe.newBuilder()
                 .setDurationMs((long) (slowdown * PROBE_MS))
