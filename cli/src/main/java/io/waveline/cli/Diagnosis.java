@@ -35,6 +35,7 @@ final class Diagnosis {
           || check.equals(HashAdvice.UNLEARNED_HASHES)
           || check.equals(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER.getLabel())
           || check.equals(InputProblem.Kind.IRREGULAR_UPLINKS.getLabel())
+          || check.equals(InputProblem.Kind.UNCLASSIFIED_ERRORS.getLabel())
           || check.equals(GapCause.ONE_DIRECTION.getLabel())
           || check.equals(GapCause.MUTED_LINKS.getLabel())
           || check.equals(GapCause.MAINTENANCE.getLabel())

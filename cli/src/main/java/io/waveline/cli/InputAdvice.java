@@ -95,6 +95,21 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
               "%,d links have a higher speed_gbps than their port counters have ever stated",
               "%s at %.1f Gbit/s",
               "Correct speed_gbps in links.csv, or set speed_verified to true if it is right. Until then congestion cannot be ruled out on them.");
+      case UNDERCOUNTED_LOAD ->
+          new InputAdvice(
+              "%,d devices have port counters that show far less load than the flow records, so these counters cannot rule out congestion",
+              "%s",
+              "Read the counters of the switching chip: the kernel of a Linux switch may count only the packets of its CPU. If the counters are right, check that the sampling intervals are not overstated.");
+      case CONTRADICTED_STATUS ->
+          new InputAdvice(
+              "%,d ports carry traffic while they report to be down or out of their bundle, so their status is ignored",
+              "%s",
+              "Check the status metric of the counter connector, which must be 1 for a working port, or the switch's sFlow agent. Until then a shutdown of these ports is not seen.");
+      case UNCLASSIFIED_ERRORS ->
+          new InputAdvice(
+              "%,d ports count input errors, and have no counter that tells damaged frames from oversized or misaddressed ones",
+              "%s in %3$.3g%% of frames",
+              "Compare the port's FCS errors before you replace its cable. Export dot3StatsFCSErrors by SNMP, in-fcs-errors by gNMI, or the Ethernet counters by sFlow.");
       case OVERLOADED_LINKS ->
           new InputAdvice(
               "%,d links usually carry more load than their speed allows",

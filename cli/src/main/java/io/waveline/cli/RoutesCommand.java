@@ -5,6 +5,7 @@ import io.waveline.cluster.state.Backup;
 import io.waveline.cluster.state.TopologyHistory;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.UnixTimes;
+import io.waveline.fabric.SimilarNames;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.forwarding.HistoryExport;
@@ -42,6 +43,8 @@ final class RoutesCommand {
       @Parameters(paramLabel = "DIRECTORY", description = DIRECTORY_DESCRIPTION) Path directory)
       throws IOException {
     Topology topology = Topology.load(directory);
+    SimilarNames.listWarnings(topology)
+        .forEach(warning -> System.err.println("warning: " + warning));
     RouteFeedReader.validate(directory.resolve("routes.jsonl"), topology);
     System.out.printf(
         "valid: %d switches, %d hosts, %d links; topology %s%n",

@@ -6,6 +6,7 @@ import io.waveline.common.Json;
 import io.waveline.common.UnixTimes;
 import io.waveline.common.Yaml;
 import io.waveline.connectors.ClusterTopology;
+import io.waveline.fabric.SimilarNames;
 import io.waveline.fabric.Topology;
 import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
@@ -68,7 +69,8 @@ final class TopologyCommand {
       @Mixin ClusterOptions cluster,
       @Mixin OutputOptions output)
       throws IOException {
-    Topology.load(directory);
+    SimilarNames.listWarnings(Topology.load(directory))
+        .forEach(warning -> System.err.println("warning: " + warning));
     try (ClusterClient client = cluster.openClient(Permission.WRITE)) {
       printVersions(
           new ClusterTopology(client).uploadFiles(directory, effectiveTime.toChangeQuery(client)),

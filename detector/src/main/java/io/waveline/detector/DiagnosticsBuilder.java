@@ -88,6 +88,7 @@ final class DiagnosticsBuilder {
             new BitSet(),
             state.watchlist().switches.ports.findOverstatedLinks(topology));
     capacities.addProblems(problems);
+    state.watchlist().switches.ports.addProblems(topology, problems);
     Positions positions =
         new Positions(
             context.routing(),

@@ -10,6 +10,7 @@ import io.waveline.fabric.SamplingMode;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
+import io.waveline.window.verdict.InputProblem;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -99,6 +100,45 @@ class MissingTrafficTest {
     }
     assertThat(fabric.listAlarmChanges())
         .isEqualTo(isActive ? List.of(UPLINK + " raised") : List.of());
+  }
+
+  @Test
+  void raisesAnAlarmForAMemberThatCarriedTrafficWhileItStatedToBeInactive() {
+    IpAddress agent = TestFabric.getExporterAddress(2);
+    int status = InterfaceCounters.UP | InterfaceCounters.INACTIVE_MEMBER;
+    for (int sample = 0; sample < 7; sample++) {
+      long octetCount = 20_000_000_000L * Math.min(sample, 3);
+      fabric.extraMessages.add(
+          new FlowMessageWriter()
+              .start(
+                  ExportProtocol.SFLOW5,
+                  agent.high(),
+                  agent.low(),
+                  0,
+                  1,
+                  sample,
+                  fabric.getWindowStartMs())
+              .addCounters(
+                  new InterfaceCounters(
+                      102,
+                      sample,
+                      40_000_000_000L,
+                      status,
+                      octetCount,
+                      0,
+                      0,
+                      0,
+                      octetCount,
+                      0,
+                      0,
+                      0))
+              .finish()
+              .toByteArray());
+      fabric.runWindows(3, sample < 3 ? HEALTHY : dropFlows(flow -> flow.crosses(UPLINK)));
+    }
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+    assertThat(fabric.listProblemSubjects(InputProblem.Kind.CONTRADICTED_STATUS))
+        .containsExactly("rack2 on " + UPLINK);
   }
 
   @ParameterizedTest

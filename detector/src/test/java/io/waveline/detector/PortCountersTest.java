@@ -10,6 +10,7 @@ import io.waveline.detector.ports.PortCollector;
 import io.waveline.detector.ports.PortMonitor;
 import io.waveline.detector.ports.PortSummary;
 import io.waveline.detector.ports.PortTraffic;
+import io.waveline.detector.ports.RecordedLoads;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
@@ -19,6 +20,24 @@ import org.junit.jupiter.api.Test;
 /** The switch port of a 10 Gbit/s host link, whose 32-bit counters are about to wrap. */
 class PortCountersTest {
   private static final int LINK = 3;
+
+  private static final RecordedLoads RECORDED_LOADS =
+      new RecordedLoads() {
+        @Override
+        public double getBaselineUtilization(int directedLink) {
+          return 0.004;
+        }
+
+        @Override
+        public double getWindowUtilization(int directedLink) {
+          return 0.004;
+        }
+
+        @Override
+        public boolean isActive(int link) {
+          return true;
+        }
+      };
 
   private final Topology topology = new TestFabric().createContext().topology();
   private PortMonitor monitor = new PortMonitor();
@@ -45,8 +64,8 @@ class PortCountersTest {
     BinaryReader reader = new BinaryReader(writer.toByteArray());
     PortSummary summary = new PortSummary();
     summary.addFrom(reader);
-    monitor = PortMonitor.readFrom(reader, 2);
-    monitor.advanceWindow(summary, topology, _ -> isCandidate, _ -> true, _ -> false, timeMs);
+    monitor = PortMonitor.readFrom(reader, 8);
+    monitor.advanceWindow(summary, topology, _ -> isCandidate, RECORDED_LOADS, _ -> false, timeMs);
     return monitor.describeLink(LINK, topology, 0);
   }
 
@@ -99,7 +118,12 @@ class PortCountersTest {
         }
       }
       monitor.advanceWindow(
-          collector.createSummary(new int[0]), bundles, _ -> false, _ -> true, _ -> false, timeMs);
+          collector.createSummary(new int[0]),
+          bundles,
+          _ -> false,
+          RECORDED_LOADS,
+          _ -> false,
+          timeMs);
     }
     assertThat(members)
         .allMatch(link -> monitor.describeLink(link, bundles, 0).lastingErrors().isPresent());
@@ -163,7 +187,7 @@ class PortCountersTest {
     status = 0;
     pollPort();
     monitor.advanceWindow(
-        new PortSummary(), topology, _ -> true, _ -> true, _ -> false, timeMs + 70_000);
+        new PortSummary(), topology, _ -> true, RECORDED_LOADS, _ -> false, timeMs + 70_000);
     assertThat(monitor.describeLink(LINK, topology, 0)).isEqualTo(LinkPorts.UNKNOWN);
   }
 

@@ -51,7 +51,7 @@ class SwitchAttributionTest {
   private TestFabric runPolledWindows(int windowCount, Consumer<Flow> impairment) {
     for (int window = 0; window < windowCount; window++) {
       double newPackets = utilization * (double) speedBps * 5 / 8000;
-      packets += (long) newPackets;
+      packets += (status & InterfaceCounters.OPERATIONAL_UP) == 0 ? 0 : (long) newPackets;
       errors += (int) (errorRate * newPackets);
       discards += (int) (discardRate * newPackets);
       int sequence = fabric.verdicts.size();

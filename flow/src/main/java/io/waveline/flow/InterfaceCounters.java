@@ -45,6 +45,25 @@ public record InterfaceCounters(
   /** The sample is from a monitoring system, whose counters can differ from those in sFlow. */
   public static final int POLLED = 16;
 
+  /** The port has no counter of damaged frames, so {@code inputErrors} may include other errors. */
+  public static final int UNCLASSIFIED_ERRORS = 32;
+
+  public InterfaceCounters withStatus(int newStatus) {
+    return new InterfaceCounters(
+        ifindex,
+        sequence,
+        speedBps,
+        newStatus,
+        inputOctets,
+        inputPackets,
+        inputDiscards,
+        inputErrors,
+        outputOctets,
+        outputPackets,
+        outputDiscards,
+        outputErrors);
+  }
+
   public void encode(BinaryWriter writer) {
     writer.writeInt(ifindex).writeInt(sequence).writeLong(speedBps).writeByte(status);
     writer.writeLong(inputOctets).writeInt(inputPackets);

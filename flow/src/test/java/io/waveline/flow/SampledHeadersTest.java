@@ -23,6 +23,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SampledHeadersTest {
   private static final int ACK = SampleDetails.TCP | SampleDetails.ESTABLISHED;
@@ -183,6 +185,22 @@ class SampledHeadersTest {
         .isEqualTo(InterfaceCounters.UP | InterfaceCounters.LOW_RECEIVE_POWER);
   }
 
+  /** The states are in the bit order of an LACPDU, in that of the MIB, and host-sflow's "up". */
+  @ParameterizedTest
+  @CsvSource({
+    "0x3f, false",
+    "0x47, true",
+    "0x1d, true",
+    "0xfc, false",
+    "0xe2, true",
+    "0xb8, true",
+    "0x02, false"
+  })
+  void readsTheLacpStateInEitherBitOrder(int actorState, boolean isInactive) {
+    assertThat((readPortStatus(actorState, 0) & InterfaceCounters.INACTIVE_MEMBER) != 0)
+        .isEqualTo(isInactive);
+  }
+
   private static int readPortStatus(int actorState, int receivePowerUw) {
     byte[] sample =
         buildSflowStructure(
@@ -195,7 +213,8 @@ class SampledHeadersTest {
                 encode(4, 1, 0, 600, 100, 900, 850, 500, 100, 900, 850),
                 encode(4, 2, 0, 600, 100, 900, 850, receivePowerUw, 100, 900, 850)),
             buildSflowStructure(1, encode(4, 9, 6, 0, 1000, 1, 3), new byte[64]));
-    return decode(buildSflow(sample)).messages.getFirst().getCounters().getFirst().status();
+    return decode(buildSflow(sample)).messages.getFirst().getCounters().getFirst().status()
+        & ~InterfaceCounters.UNCLASSIFIED_ERRORS;
   }
 
   /** Builds an ACK as Linux does. The edges are relative to the cumulative ACK. */

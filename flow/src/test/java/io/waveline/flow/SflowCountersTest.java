@@ -49,7 +49,9 @@ class SflowCountersTest {
 
   @ParameterizedTest
   @CsvSource({
-    "50, 30, 0, 50",
+    "50, 30, 0, 30",
+    "50, 0, 0, 0",
+    "50, 4294967295, 20, 30",
     "50, 30, 20, 30",
     "4294967295, 30, 0, 30",
     "0, 30, 0, 30",
@@ -66,7 +68,13 @@ class SflowCountersTest {
         buildSflowStructure(4, encode(4, 1, 2, 1, 1), buildSflowStructure(1001, new byte[28]));
     admission.accept(createDatagram(NOW_US, buildSflow(processorSample, interfaceSample)));
     assertThat(sink.messages.getFirst().getCounters())
-        .containsExactly(createCounters(7, expectedErrors));
+        .containsExactly(
+            createCounters(7, expectedErrors)
+                .withStatus(
+                    InterfaceCounters.ADMIN_UP
+                        | (frameCheckErrors == 0xffff_ffffL
+                            ? InterfaceCounters.UNCLASSIFIED_ERRORS
+                            : 0)));
     assertThat(sink.messages.getFirst().getRecordCount()).isZero();
   }
 

@@ -27,6 +27,9 @@ final class CounterPoller {
   /** The analysis keeps a sample for 65 s, and needs two of them. */
   static final long MAX_AGE_MS = 60_000;
 
+  /** Remote write sends each series of a scrape separately, by default within half of this time. */
+  private static final long SETTLING_TIME_MS = 10_000;
+
   private static final int TARGETS_PER_QUERY = 100;
   private static final int CONCURRENCY = 4;
 
@@ -46,6 +49,7 @@ final class CounterPoller {
   private final Consumer<String> warnings;
   private final TargetMatcher matcher;
   private final Map<String, Long> polledMsByTarget = new ConcurrentHashMap<>();
+  private volatile boolean hasPartialScrapes;
 
   CounterPoller(CounterSource source, MetricSchema.Preset preset, Consumer<String> warnings) {
     this.source = source;
@@ -59,15 +63,16 @@ final class CounterPoller {
    * of {@code context} are left out, because their ports may have had other cables or ifindexes.
    */
   void pollSource(Context context, long nowMs, Consumer<DeviceSample> output) throws IOException {
-    Map<String, Long> latestMsByTarget = source.listTargets(nowMs);
+    boolean isDelayed = hasPartialScrapes;
+    long queryTimeMs = isDelayed ? nowMs - SETTLING_TIME_MS : nowMs;
+    Map<String, Long> latestMsByTarget = source.listTargets(queryTimeMs);
     if (latestMsByTarget.isEmpty()) {
       warnings.accept("no series matches; check preset, metric_prefix and labels");
     }
     polledMsByTarget.keySet().retainAll(latestMsByTarget.keySet());
+    Set<String> absentTargets = matcher.listAbsentTargets(latestMsByTarget.keySet());
     Set<String> failingTargets =
-        matcher.hasOtherTargets(latestMsByTarget.keySet())
-            ? source.listFailingTargets(nowMs)
-            : Set.of();
+        absentTargets.isEmpty() ? Set.of() : source.listFailingTargets(absentTargets, queryTimeMs);
     Map<String, Integer> devices =
         matcher.matchTargets(context.resolver(), latestMsByTarget, failingTargets, nowMs);
     List<String> dueTargets =
@@ -82,7 +87,15 @@ final class CounterPoller {
             dueTargets.stream().gather(Gatherers.windowFixed(TARGETS_PER_QUERY)).toList(),
             CONCURRENCY,
             targets -> {
-              source.readSamples(targets, nowMs).stream()
+              List<PortSample> portSamples = source.readSamples(targets, queryTimeMs);
+              if (!isDelayed && containsPartialScrape(portSamples)) {
+                hasPartialScrapes = true;
+                warnings.accept(
+                    "a scrape has arrived in parts, so all queries are delayed by %d ms from now on"
+                        .formatted(SETTLING_TIME_MS));
+                return targets;
+              }
+              portSamples.stream()
                   .filter(sample -> sample.timeMs() > getPolledMs(sample.target(), nowMs))
                   .filter(sample -> sample.timeMs() >= context.version().fromMs())
                   .collect(
@@ -91,6 +104,12 @@ final class CounterPoller {
                   .forEach(samples -> toDeviceSample(context, devices, samples).ifPresent(output));
               return targets;
             });
+  }
+
+  /** Requires samples of targets with a new scrape. Some of them still have the previous one. */
+  private boolean containsPartialScrape(List<PortSample> samples) {
+    return samples.stream()
+        .anyMatch(sample -> sample.timeMs() == polledMsByTarget.getOrDefault(sample.target(), 0L));
   }
 
   private long getPolledMs(String target, long nowMs) {

@@ -1,11 +1,21 @@
 package io.waveline.connectors.counters;
 
-import java.util.EnumMap;
-import java.util.Iterator;
-import java.util.List;
+import static io.waveline.connectors.counters.PortMetric.INPUT_DAMAGED_FRAMES;
+import static io.waveline.connectors.counters.PortMetric.INPUT_DISCARDS;
+import static io.waveline.connectors.counters.PortMetric.INPUT_ERRORS;
+import static io.waveline.connectors.counters.PortMetric.INPUT_OCTETS;
+import static io.waveline.connectors.counters.PortMetric.INPUT_OVERSIZED_FRAMES;
+import static io.waveline.connectors.counters.PortMetric.INPUT_PACKETS;
+import static io.waveline.connectors.counters.PortMetric.OUTPUT_DISCARDS;
+import static io.waveline.connectors.counters.PortMetric.OUTPUT_ERRORS;
+import static io.waveline.connectors.counters.PortMetric.OUTPUT_OCTETS;
+import static io.waveline.connectors.counters.PortMetric.OUTPUT_PACKETS;
+import static io.waveline.connectors.counters.PortMetric.SPEED;
+import static io.waveline.connectors.counters.PortMetric.UP;
+import static java.util.Map.entry;
+
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * How an exporter names its metrics and labels. {@code speedUnitBps} is the unit of its speed
@@ -17,7 +27,7 @@ record MetricSchema(
     String ifindexLabel,
     double speedUnitBps,
     Map<PortMetric, String> names) {
-  /** The usual exporters. Names are in the order of {@link PortMetric}. */
+  /** The usual exporters. */
   enum Preset {
     SNMP_EXPORTER,
     NODE_EXPORTER,
@@ -37,8 +47,6 @@ record MetricSchema(
     }
 
     MetricSchema createSchema() {
-      String openConfigCounters =
-          "in_octets in_unicast_pkts in_discards in_errors out_octets out_unicast_pkts out_discards out_errors";
       return switch (this) {
         case SNMP_EXPORTER ->
             new MetricSchema(
@@ -46,48 +54,70 @@ record MetricSchema(
                 "ifName",
                 "ifIndex",
                 1e6,
-                mapNames(
-                    "if",
-                    "HCInOctets HCInUcastPkts InDiscards InErrors HCOutOctets HCOutUcastPkts OutDiscards OutErrors HighSpeed OperStatus"));
+                Map.ofEntries(
+                    entry(INPUT_OCTETS, "ifHCInOctets"),
+                    entry(INPUT_PACKETS, "ifHCInUcastPkts"),
+                    entry(INPUT_DISCARDS, "ifInDiscards"),
+                    entry(INPUT_ERRORS, "ifInErrors"),
+                    entry(INPUT_DAMAGED_FRAMES, "dot3StatsFCSErrors"),
+                    entry(INPUT_OVERSIZED_FRAMES, "dot3StatsFrameTooLongs"),
+                    entry(OUTPUT_OCTETS, "ifHCOutOctets"),
+                    entry(OUTPUT_PACKETS, "ifHCOutUcastPkts"),
+                    entry(OUTPUT_DISCARDS, "ifOutDiscards"),
+                    entry(OUTPUT_ERRORS, "ifOutErrors"),
+                    entry(SPEED, "ifHighSpeed"),
+                    entry(UP, "ifOperStatus")));
         case NODE_EXPORTER -> createNodeSchema("drop", "errs");
         case NODE_EXPORTER_DETAILED -> createNodeSchema("dropped", "errors");
         case GNMIC ->
-            new MetricSchema(
-                "source",
+            createOpenConfigSchema(
                 "interface_name",
-                "",
-                1,
-                mapNames("interfaces_interface_state_counters_", openConfigCounters));
-        case TELEGRAF_GNMI ->
-            new MetricSchema("source", "name", "", 1, mapNames("ifcounters_", openConfigCounters));
+                "interfaces_interface_state_counters_",
+                "interfaces_interface_ethernet_state_counters_");
+        case TELEGRAF_GNMI -> createOpenConfigSchema("name", "ifcounters_", "ifcounters_");
       };
     }
 
-    /**
-     * Only CRC errors are damaged frames: Linux's sums of receive errors include a host's own
-     * overruns.
-     */
+    /** Linux's sum of receive errors includes a host's own overruns, so it is never read. */
     private static MetricSchema createNodeSchema(String discards, String errors) {
-      String input =
-          "receive_bytes_total receive_packets_total receive_%s_total receive_crc_errors_total"
-              .formatted(discards);
-      String output =
-          "transmit_bytes_total transmit_packets_total transmit_%s_total transmit_%s_total"
-              .formatted(discards, errors);
+      String input = "node_network_receive_%s_total";
+      String output = "node_network_transmit_%s_total";
       return new MetricSchema(
           "instance",
           "device",
           "",
           Byte.SIZE,
-          mapNames("node_network_", input + " " + output + " speed_bytes up"));
+          Map.ofEntries(
+              entry(INPUT_OCTETS, input.formatted("bytes")),
+              entry(INPUT_PACKETS, input.formatted("packets")),
+              entry(INPUT_DISCARDS, input.formatted(discards)),
+              entry(INPUT_DAMAGED_FRAMES, input.formatted("crc_errors")),
+              entry(OUTPUT_OCTETS, output.formatted("bytes")),
+              entry(OUTPUT_PACKETS, output.formatted("packets")),
+              entry(OUTPUT_DISCARDS, output.formatted(discards)),
+              entry(OUTPUT_ERRORS, output.formatted(errors)),
+              entry(SPEED, "node_network_speed_bytes"),
+              entry(UP, "node_network_up")));
     }
 
-    private static Map<PortMetric, String> mapNames(String prefix, String suffixes) {
-      Iterator<PortMetric> metrics = List.of(PortMetric.values()).iterator();
-      Map<PortMetric, String> names = new EnumMap<>(PortMetric.class);
-      Stream.of(suffixes.split(" ", -1))
-          .forEachOrdered(suffix -> names.put(metrics.next(), prefix + suffix));
-      return names;
+    private static MetricSchema createOpenConfigSchema(
+        String nameLabel, String prefix, String ethernetPrefix) {
+      return new MetricSchema(
+          "source",
+          nameLabel,
+          "",
+          1,
+          Map.ofEntries(
+              entry(INPUT_OCTETS, prefix + "in_octets"),
+              entry(INPUT_PACKETS, prefix + "in_unicast_pkts"),
+              entry(INPUT_DISCARDS, prefix + "in_discards"),
+              entry(INPUT_ERRORS, prefix + "in_errors"),
+              entry(INPUT_DAMAGED_FRAMES, prefix + "in_fcs_errors"),
+              entry(INPUT_OVERSIZED_FRAMES, ethernetPrefix + "in_oversize_frames"),
+              entry(OUTPUT_OCTETS, prefix + "out_octets"),
+              entry(OUTPUT_PACKETS, prefix + "out_unicast_pkts"),
+              entry(OUTPUT_DISCARDS, prefix + "out_discards"),
+              entry(OUTPUT_ERRORS, prefix + "out_errors")));
     }
   }
 }

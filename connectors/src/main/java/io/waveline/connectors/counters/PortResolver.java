@@ -20,6 +20,7 @@ import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Maps a monitoring system's targets and ports to the devices and ifindexes of one topology. */
 final class PortResolver {
@@ -131,27 +132,28 @@ final class PortResolver {
 
   InterfaceCounters toCounters(int port, PortSample sample) {
     Map<PortMetric, Double> values = sample.values();
-    ToLongFunction<PortMetric> counter =
-        metric -> {
-          Double value = values.get(metric);
-          return value == null ? InterfaceCounters.UNAVAILABLE : new BigDecimal(value).longValue();
-        };
+    ToLongFunction<PortMetric> counter = metric -> toCounter(values.get(metric));
     return new InterfaceCounters(
         topology.getSourceIfindex(port),
         0,
         Math.round(values.getOrDefault(PortMetric.SPEED, 0.0)),
         InterfaceCounters.POLLED
+            | (sample.hasDamageCounter() ? 0 : InterfaceCounters.UNCLASSIFIED_ERRORS)
             | (values.getOrDefault(PortMetric.UP, 1.0) == 1
                 ? InterfaceCounters.UP
                 : InterfaceCounters.ADMIN_UP),
         counter.applyAsLong(PortMetric.INPUT_OCTETS),
         (int) counter.applyAsLong(PortMetric.INPUT_PACKETS),
         (int) counter.applyAsLong(PortMetric.INPUT_DISCARDS),
-        (int) counter.applyAsLong(PortMetric.INPUT_ERRORS),
+        (int) toCounter(sample.findErrorCount()),
         counter.applyAsLong(PortMetric.OUTPUT_OCTETS),
         (int) counter.applyAsLong(PortMetric.OUTPUT_PACKETS),
         (int) counter.applyAsLong(PortMetric.OUTPUT_DISCARDS),
         (int) counter.applyAsLong(PortMetric.OUTPUT_ERRORS));
+  }
+
+  private static long toCounter(@Nullable Double value) {
+    return value == null ? InterfaceCounters.UNAVAILABLE : new BigDecimal(value).longValue();
   }
 
   /** Returns whether the names are equal, or one abbreviates the other, as Et1 does Ethernet1. */

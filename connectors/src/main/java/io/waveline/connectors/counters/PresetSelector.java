@@ -22,12 +22,14 @@ final class PresetSelector {
   private static final long TIMEOUT_MS = 65_000;
 
   private static final Comparator<Reading> PREFERRED_FIRST =
-      Comparator.comparing((Reading reading) -> !reading.hasErrorCounter())
+      Comparator.comparing((Reading reading) -> !reading.hasDamageCounter())
+          .thenComparing(reading -> !reading.hasErrorCounter())
           .thenComparing(Reading::preset);
 
   /** {@code isSpeedRepeated} is whether the preset's previous reading had the same speed. */
   private record Reading(
       Preset preset,
+      boolean hasDamageCounter,
       boolean hasErrorCounter,
       long timeMs,
       @Nullable Double speedBps,
@@ -54,6 +56,7 @@ final class PresetSelector {
     readings.add(
         new Reading(
             preset,
+            sample.hasDamageCounter(),
             values.containsKey(PortMetric.INPUT_ERRORS),
             sample.timeMs(),
             speedBps,

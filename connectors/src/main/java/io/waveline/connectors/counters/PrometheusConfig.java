@@ -42,6 +42,11 @@ public record PrometheusConfig(
     MetricSchema schema = preset.createSchema();
     Map<PortMetric, String> names = new EnumMap<>(schema.names());
     names.replaceAll((_, name) -> Objects.toString(metricPrefix, "") + name);
+    if (metrics != null && metrics.containsKey(PortMetric.INPUT_ERRORS)) {
+      // An error counter that the file names takes precedence over those of the preset.
+      names.remove(PortMetric.INPUT_DAMAGED_FRAMES);
+      names.remove(PortMetric.INPUT_OVERSIZED_FRAMES);
+    }
     names.putAll(Objects.requireNonNullElse(metrics, Map.of()));
     return new MetricSchema(
         Objects.requireNonNullElse(deviceLabel, schema.targetLabel()),

@@ -47,7 +47,7 @@ final class PrometheusSource implements CounterSource {
 
   record Vector(List<Series> result) {}
 
-  record Response(@Nullable Vector data) {}
+  record Response(@Nullable Vector data, @Nullable List<String> warnings) {}
 
   private final JsonApi api;
   private final MetricSchema schema;
@@ -55,6 +55,9 @@ final class PrometheusSource implements CounterSource {
   private final String labelMatchers;
   private final String octetsName;
   private final Consumer<String> warnings;
+
+  /** The evaluation time of the latest response that had warnings. */
+  private volatile long partialResponseMs;
 
   PrometheusSource(PrometheusConfig config, Path configFile, Consumer<String> warnings)
       throws IOException {
@@ -83,14 +86,24 @@ final class PrometheusSource implements CounterSource {
             Collectors.toMap(this::getTarget, series -> Math.round(1000 * series.parseValue())));
   }
 
+  /**
+   * The series {@code up} of a collector says nothing about its devices, and a partial response may
+   * lack any series.
+   */
   @Override
-  public Set<String> listFailingTargets(long timeMs) throws IOException {
-    return runQuery("{__name__=\"up\"%s} == 0".formatted(labelMatchers), timeMs).stream()
-        .map(this::getTarget)
-        .collect(Collectors.toSet());
+  public Set<String> listFailingTargets(Set<String> absentTargets, long timeMs) throws IOException {
+    if (!collectorLabels.isEmpty()) {
+      return absentTargets;
+    }
+    Set<String> failingTargets =
+        runQuery("{__name__=\"up\"%s} == 0".formatted(labelMatchers), timeMs).stream()
+            .map(this::getTarget)
+            .collect(Collectors.toSet());
+    return partialResponseMs == timeMs
+        ? absentTargets
+        : Sets.intersection(absentTargets, failingTargets);
   }
 
-  /** One query sees each scrape entirely or not at all. */
   @Override
   public List<PortSample> readSamples(List<String> targets, long timeMs) throws IOException {
     String matchers = schema.targetLabel() + "=~" + quoteAlternatives(targets) + labelMatchers;
@@ -208,14 +221,18 @@ final class PrometheusSource implements CounterSource {
   }
 
   private List<Series> runQuery(String query, long timeMs) throws IOException {
-    Vector data =
+    Response response =
         api.postForm(
-                "/api/v1/query",
-                List.of(
-                    Map.entry("query", query),
-                    Map.entry("time", BigDecimal.valueOf(timeMs, 3).toPlainString())),
-                Response.class)
-            .data();
+            "/api/v1/query",
+            List.of(
+                Map.entry("query", query),
+                Map.entry("time", BigDecimal.valueOf(timeMs, 3).toPlainString())),
+            Response.class);
+    if (response.warnings() != null && !response.warnings().isEmpty()) {
+      partialResponseMs = timeMs;
+      warnings.accept("the response may lack series: " + String.join("; ", response.warnings()));
+    }
+    Vector data = response.data();
     if (data == null || data.result() == null) {
       throw new IOException(
           "/api/v1/query: the response has no result; url must be Prometheus' base URL");

@@ -1,5 +1,6 @@
 package io.waveline.connectors.counters;
 
+import com.google.common.collect.Sets;
 import io.waveline.connectors.counters.PortResolver.Match;
 import java.time.Duration;
 import java.util.HashMap;
@@ -33,9 +34,9 @@ final class TargetMatcher {
     this.warnings = warnings;
   }
 
-  /** Returns whether a remembered target is missing from {@code listedTargets}. */
-  boolean hasOtherTargets(Set<String> listedTargets) {
-    return !listedTargets.containsAll(rangesByTarget.keySet());
+  /** Returns the remembered targets that are missing from {@code listedTargets}. */
+  Set<String> listAbsentTargets(Set<String> listedTargets) {
+    return Sets.difference(rangesByTarget.keySet(), listedTargets).immutableCopy();
   }
 
   /** Returns the device of each listed target that has one, and warns about the others. */

@@ -98,6 +98,24 @@ record Inventory(List<Row> devices, List<Row> links) {
     return new Inventory(devices, kept);
   }
 
+  /** Warns of each switch that has another address than in {@code previous}. */
+  void reportChangedAddresses(Inventory previous, Consumer<String> warnings) {
+    Map<String, String> knownAddresses = new HashMap<>();
+    previous
+        .devices()
+        .forEach(device -> knownAddresses.put(device.get("name"), device.get("address")));
+    for (Row device : devices) {
+      String knownAddress = knownAddresses.getOrDefault(device.get("name"), "");
+      if (!device.isHost()
+          && !knownAddress.isEmpty()
+          && !knownAddress.equals(device.get("address"))) {
+        warnings.accept(
+            "the address of switch %s changes from '%s' to '%s'; its export counts only from the new one"
+                .formatted(device.get("name"), knownAddress, device.get("address")));
+      }
+    }
+  }
+
   private static List<Row> readRows(Path file) {
     List<Row> rows = new ArrayList<>();
     try (MappingIterator<Map<String, String>> lines =

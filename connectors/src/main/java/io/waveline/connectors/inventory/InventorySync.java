@@ -5,6 +5,7 @@ import io.waveline.common.InvalidInputException;
 import io.waveline.common.Yaml;
 import io.waveline.connectors.ClusterTopology;
 import io.waveline.connectors.TopologySchedule;
+import io.waveline.fabric.SimilarNames;
 import io.waveline.fabric.Topology;
 import io.waveline.protocol.client.ClusterClient;
 import java.io.IOException;
@@ -67,7 +68,10 @@ public final class InventorySync implements AutoCloseable {
     if (rows.links().isEmpty()) {
       throw new InvalidInputException("the source has no links; check its filters and the rules");
     }
-    Inventory current = Inventory.ofTopology(rows.toTopology(pendingDirectory), pendingDirectory);
+    Topology imported = rows.toTopology(pendingDirectory);
+    SimilarNames.listWarnings(imported).forEach(warnings);
+    Inventory current = Inventory.ofTopology(imported, pendingDirectory);
+    current.reportChangedAddresses(previous, warnings);
     for (String name : List.of(Topology.DEVICES_FILE_NAME, Topology.LINKS_FILE_NAME)) {
       Files.move(
           pendingDirectory.resolve(name),

@@ -14,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -70,8 +69,10 @@ final class LldpCabling {
                     name,
                     "switch",
                     "default",
-                    findAddress(report, managementAddresses)
-                        .orElse(devices.getOrDefault(name, Row.EMPTY).get("address")))));
+                    selectAddress(
+                        report,
+                        managementAddresses,
+                        devices.getOrDefault(name, Row.EMPTY).get("address")))));
     Map<String, List<String>> formerPortNames =
         previous.links().stream()
             .flatMap(link -> Port.SIDES.stream().map(side -> Port.ofSide(link, side)))
@@ -269,11 +270,11 @@ final class LldpCabling {
             && !reports.containsKey(switchName));
   }
 
-  private Optional<String> findAddress(
-      SwitchReport report, Map<String, String> managementAddresses) {
+  private String selectAddress(
+      SwitchReport report, Map<String, String> managementAddresses, String formerAddress) {
     String interfaceName = config.addressInterface();
     if (interfaceName == null) {
-      return Optional.ofNullable(managementAddresses.get(report.name()));
+      return managementAddresses.getOrDefault(report.name(), formerAddress);
     }
     Interface source = report.interfaces().get(interfaceName);
     if (source == null || source.addresses().isEmpty()) {
@@ -284,7 +285,7 @@ final class LldpCabling {
               + interfaceName
               + "'");
     }
-    return Optional.of(source.addresses().getFirst());
+    return source.addresses().getFirst();
   }
 
   private void warnAbout(Interface local, String reason) {

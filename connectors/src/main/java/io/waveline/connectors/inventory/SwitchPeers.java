@@ -49,6 +49,7 @@ final class SwitchPeers {
         .forEach(
             adjacency ->
                 adjacency.neighbor().addresses().stream()
+                    .filter(address -> !Addresses.isReserved(address))
                     .findFirst()
                     .ifPresent(address -> addresses.putIfAbsent(adjacency.switchName(), address)));
     return addresses;

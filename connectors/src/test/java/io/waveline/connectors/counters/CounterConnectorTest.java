@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -159,6 +160,55 @@ class CounterConnectorTest {
       assertThat(source.readSamples(List.of("leaf"), 1_000_000))
           .map(CounterSource.PortSample::timeMs)
           .containsExactly(1000 * expectedS);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SNMP_EXPORTER, '', false",
+    "SNMP_EXPORTER, store is down, true",
+    "GNMIC, '', true",
+    "TELEGRAF_GNMI, '', true"
+  })
+  void takesATargetAsRemovedOnlyIfTheSourceWouldShowItsFailure(
+      MetricSchema.Preset preset, String warning, boolean mayBeFailing) throws IOException {
+    serveText(
+        "/api/v1/query",
+        "{\"data\":{\"result\":[]},\"warnings\":[%s]}"
+            .formatted(warning.isEmpty() ? "" : '"' + warning + '"'));
+    String url = config.prometheus().getFirst().url();
+    List<String> warnings = new ArrayList<>();
+    try (PrometheusSource source =
+        new PrometheusSource(
+            new PrometheusConfig(url, null, null, preset, null, null, null, null),
+            configFile,
+            warnings::add)) {
+      assertThat(source.listFailingTargets(Set.of("leaf"), 1_000_000))
+          .hasSize(mayBeFailing ? 1 : 0);
+    }
+    assertThat(warnings)
+        .hasSize(warning.isEmpty() ? 0 : 1)
+        .allMatch(text -> text.contains(warning));
+  }
+
+  @Test
+  void readsTheFrameCheckErrorsOfOpenConfig() throws IOException {
+    String series = "{\"metric\":{\"source\":\"leaf\",%s},\"value\":[0,\"%d\"]}";
+    String name = "\"__name__\":\"interfaces_interface_state_counters_%s\"";
+    serveSeries(
+        series.formatted("\"waveline_time\":\"1\"", 995),
+        series.formatted(name.formatted("in_errors"), 900),
+        series.formatted(name.formatted("in_fcs_errors"), 30));
+    String url = config.prometheus().getFirst().url();
+    try (PrometheusSource source =
+        new PrometheusSource(
+            new PrometheusConfig(
+                url, null, null, MetricSchema.Preset.GNMIC, null, null, null, null),
+            configFile,
+            _ -> {})) {
+      assertThat(source.readSamples(List.of("leaf"), 1_000_000))
+          .map(CounterSource.PortSample::findErrorCount)
+          .containsExactly(30.0);
     }
   }
 

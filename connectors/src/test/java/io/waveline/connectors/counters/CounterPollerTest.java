@@ -228,6 +228,49 @@ class CounterPollerTest {
     assertThat(snmp.addSample("leaf", "51", "", 2).pollSamples()).containsExactly("up1=2");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "900, 0, , 0, false",
+    "900, 30, 700, 30, false",
+    "900, , 700, 200, true",
+    "900, , , 900, true",
+    "0, , 700, 0, true"
+  })
+  void countsOnlyDamagedFramesAsFarAsTheCountersAllow(
+      double errorCount,
+      @Nullable Double damagedCount,
+      @Nullable Double oversizedCount,
+      int expectedCount,
+      boolean isUnclassified)
+      throws IOException {
+    Map<PortMetric, Double> values = snmp.addSample("leaf", "51", "", 1).samples.getLast().values();
+    values.put(PortMetric.INPUT_ERRORS, errorCount);
+    values.compute(PortMetric.INPUT_DAMAGED_FRAMES, (_, _) -> damagedCount);
+    values.compute(PortMetric.INPUT_OVERSIZED_FRAMES, (_, _) -> oversizedCount);
+    snmp.pollSamples();
+
+    assertThat(sentCounters.getLast().inputErrors()).isEqualTo(expectedCount);
+    assertThat((sentCounters.getLast().status() & InterfaceCounters.UNCLASSIFIED_ERRORS) != 0)
+        .isEqualTo(isUnclassified);
+  }
+
+  @Test
+  void delaysItsQueriesOnceAScrapeHasArrivedInParts() throws IOException {
+    snmp.addSample("leaf", "51", "", 1).addSample("leaf", "52", "", 2);
+    PortSample formerSample = snmp.samples.getLast();
+    assertThat(snmp.pollSamples()).hasSize(2);
+
+    snmp.addSample("leaf", "51", "", 3).samples.add(formerSample);
+    assertThat(snmp.pollSamples()).isEmpty();
+    assertThat(snmp.queryTimeMs).isEqualTo(nowMs);
+
+    nowMs -= 5_000;
+    snmp.addSample("leaf", "51", "", 3).addSample("leaf", "52", "", 4);
+    nowMs += 10_000;
+    assertThat(snmp.pollSamples()).containsExactly("up1=3", "up2=4");
+    assertThat(snmp.queryTimeMs).isEqualTo(nowMs - 10_000);
+  }
+
   private void assertLastGauges(long expectedSpeedGbps, int expectedStatus) {
     InterfaceCounters counters = sentCounters.getLast();
     assertThat(counters.speedBps()).isEqualTo(expectedSpeedGbps * 1_000_000_000);
@@ -239,6 +282,7 @@ class CounterPollerTest {
     private final Preset preset;
     private final CounterPoller poller;
     private final List<PortSample> samples = new ArrayList<>();
+    private long queryTimeMs;
     private Set<String> failingTargets = Set.of();
 
     Exporter(Preset preset) {
@@ -288,12 +332,13 @@ class CounterPollerTest {
 
     @Override
     public Map<String, Long> listTargets(long timeMs) {
+      queryTimeMs = timeMs;
       return samples.stream()
           .collect(Collectors.toMap(PortSample::target, PortSample::timeMs, Math::max));
     }
 
     @Override
-    public Set<String> listFailingTargets(long timeMs) {
+    public Set<String> listFailingTargets(Set<String> absentTargets, long timeMs) {
       return failingTargets;
     }
 

@@ -85,6 +85,29 @@ class LldpSourceTest {
             "- device host1", "- link host1:eth0-leaf:swp3", "- link leaf:swp2-spine:swp2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"240.127.1.1, 192.0.2.1, 0", "172.17.0.1, 172.17.0.1, 1"})
+  void keepsTheAddressOfASwitchOrWarnsOfItsChange(
+      String announcedAddress, String expectedAddress, int expectedWarningCount)
+      throws IOException {
+    readDifference("", false);
+    writeNeighbors("spine", formatNeighbor("swp1", "leaf", "swp1", announcedAddress, true));
+    readDifference("", false);
+
+    assertThat(Files.readAllLines(directory.resolve("devices.csv")))
+        .contains("leaf,switch,default,%s,opaque,,,".formatted(expectedAddress));
+    assertThat(warnings)
+        .hasSize(expectedWarningCount)
+        .allMatch(warning -> warning.contains("address of switch leaf"));
+  }
+
+  @Test
+  void warnsOfRegionsThatDifferOnlyInLetterCase() throws IOException {
+    readDifference("switches: [{match: {name: spine}, set: {region: Default}}]", false);
+
+    assertThat(warnings).singleElement().asString().contains("'Default' and 'default'");
+  }
+
   @Test
   void replacesAMovedCable() throws IOException {
     readDifference("", false);

@@ -16,6 +16,7 @@ import io.waveline.detector.ports.LinkPorts;
 import io.waveline.detector.ports.PortMonitor;
 import io.waveline.detector.ports.PortSummary;
 import io.waveline.detector.ports.PortTraffic;
+import io.waveline.detector.ports.RecordedLoads;
 import io.waveline.detector.sampling.HeaderSummary;
 import io.waveline.detector.sampling.SampledLoss;
 import io.waveline.detector.sampling.SampledLossMonitor;
@@ -55,7 +56,7 @@ public final class SwitchEvidence {
   private static final long MAX_RESUMPTION_MS = 20_000;
 
   private static final Section DEFICITS = new Section("packet_deficits", 1);
-  private static final Section PORTS = new Section("port_counters", 7);
+  private static final Section PORTS = new Section("port_counters", 8);
 
   private static final Section LOADS = new Section("lossy_link_loads", 1);
 
@@ -81,6 +82,23 @@ public final class SwitchEvidence {
   private final Map<Integer, PacketLoss> losses = new HashMap<>();
 
   private Set<Integer> contradictedSwitches = Set.of();
+
+  private record ObservedLoads(Observation observation) implements RecordedLoads {
+    @Override
+    public double getBaselineUtilization(int directedLink) {
+      return observation.capacities().getUsualUtilization(directedLink);
+    }
+
+    @Override
+    public double getWindowUtilization(int directedLink) {
+      return observation.getUtilization(directedLink);
+    }
+
+    @Override
+    public boolean isActive(int link) {
+      return observation.hasUsualFlowsBothWays(link);
+    }
+  }
 
   public SwitchEvidence() {
     this(
@@ -141,7 +159,7 @@ public final class SwitchEvidence {
         summary,
         topology,
         isCandidateLink,
-        observation::hasUsualFlowsBothWays,
+        new ObservedLoads(observation),
         observation::isExcluded,
         endMs);
     this.contradictedSwitches = contradictedSwitches;

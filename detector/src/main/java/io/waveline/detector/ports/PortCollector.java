@@ -63,7 +63,7 @@ public final class PortCollector {
       }
       if (PortMonitor.isBelowInventorySpeed(reading, topology)
           || reading.countErrors() != 0
-          || reading.isInactiveMember()
+          || !reading.isInService()
           || Arrays.binarySearch(candidateLinks, reading.port() >> 1) >= 0) {
         summary.readings.add(reading);
       }

@@ -6,6 +6,9 @@ import io.waveline.detector.scoring.LinkSpeeds;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.InterfaceCounters;
+import io.waveline.window.verdict.InputProblem;
+import io.waveline.window.verdict.InputProblem.Kind;
+import io.waveline.window.verdict.Rounding;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Arrays;
@@ -24,7 +27,8 @@ import java.util.stream.Stream;
 
 /**
  * The localizer's state for port counters. It keeps whole samples only of the ports of candidates
- * and of ports with new errors or a reduced speed. Its indexes refer to one topology.
+ * and of ports with new errors or a reduced speed. It answers only with values that have passed the
+ * {@link StatusCheck} and the {@link LoadCheck}. Its indexes refer to one topology.
  */
 public final class PortMonitor {
   /** Outlasts one lost sample at the longest supported polling interval, 30 s. */
@@ -40,6 +44,9 @@ public final class PortMonitor {
    */
   private static final double MIN_FULL_SPEED_SHARE = 0.9;
 
+  /** An undercounted load from this utilization on still shows that a link is busy. */
+  private static final double MIN_BUSY_UTILIZATION = 0.6;
+
   /** By port: the latest {@link CompactReading} at full speed. Empty until there is one. */
   private long[] fullSpeedReadings = {};
 
@@ -50,6 +57,8 @@ public final class PortMonitor {
 
   private final RecentErrors recentErrors = new RecentErrors();
   private final StatedSpeeds statedSpeeds = new StatedSpeeds();
+  private final StatusCheck statusCheck = new StatusCheck();
+  private final LoadCheck loadCheck = new LoadCheck();
   private UsualLoads usualLoads = new UsualLoads(0);
 
   /** The end of the latest window. */
@@ -69,10 +78,9 @@ public final class PortMonitor {
   }
 
   /**
-   * Takes in the samples of the window that ends at {@code endMs}.
+   * Takes in the samples of the window that ends at {@code endMs}, and replaces each refuted status
+   * in {@code summary}.
    *
-   * @param isActiveLink tests whether a link has its usual flows; any number of idle ports may be
-   *     at a standby speed
    * @param isMaintainedLink tests whether a link is in maintenance. Nothing is learned from its
    *     samples, but its errors still explain those of other links
    */
@@ -80,7 +88,7 @@ public final class PortMonitor {
       PortSummary summary,
       Topology topology,
       IntPredicate isCandidateLink,
-      IntPredicate isActiveLink,
+      RecordedLoads recordedLoads,
       IntPredicate isMaintainedLink,
       long endMs) {
     nowMs = endMs;
@@ -89,6 +97,7 @@ public final class PortMonitor {
     summary.readings.removeIf(
         reading -> isRedundant(reading.port(), CompactReading.encode(reading)));
     summary.fullSpeedPorts.removeIf(entry -> isRedundant(entry.port(), entry.reading()));
+    summary.readings.replaceAll(statusCheck::checkReading);
     for (PortReading reading : summary.readings) {
       int port = reading.port();
       reportedPorts.set(port);
@@ -97,9 +106,9 @@ public final class PortMonitor {
           errorCount == 0 ? errorCounts.remove(port) : errorCounts.put(port, errorCount);
       if (reading.isUp()
           && isBelowInventorySpeed(reading, topology)
-          && !isPolled(port >> 1)
+          && !hadFullSpeed(port >> 1)
           && !isMaintainedLink.test(port >> 1)
-          && isActiveLink.test(port >> 1)) {
+          && recordedLoads.isActive(port >> 1)) {
         statedSpeeds.putSpeed(reading);
       }
       // The counters of two sources cannot be subtracted.
@@ -116,7 +125,7 @@ public final class PortMonitor {
                       .anyMatch(isCandidateLink))
               || errorCount - previousErrorCount > 0
               || (hasReducedSpeed(reading, topology)
-                  && (isActiveLink.test(port >> 1) || isAwaitingFlows(reading)));
+                  && (recordedLoads.isActive(port >> 1) || isAwaitingFlows(reading)));
       if (tracked != null && tracked.isRepeatedBy(reading)) {
         continue;
       }
@@ -155,11 +164,17 @@ public final class PortMonitor {
       fullSpeedReadings[port] = entry.reading();
       if (!reportedPorts.get(port)) {
         trackedPorts.remove(port);
+        statusCheck.removePort(port);
       }
     }
     trackedPorts
         .values()
         .removeIf(tracked -> endMs - tracked.latest().timeMs() > MAX_SAMPLE_AGE_MS);
+    statusCheck.removeExpiredSeries(endMs);
+    if (fullSpeedReadings.length > 0) {
+      loadCheck.checkSwitches(topology, usualLoads, recordedLoads);
+    }
+    loadCheck.checkIntervals(trackedPorts.values(), topology, usualLoads, recordedLoads);
   }
 
   /**
@@ -195,15 +210,13 @@ public final class PortMonitor {
   public void discardSamples(int link) {
     for (int port = 2 * link; port <= 2 * link + 1; port++) {
       trackedPorts.computeIfPresent(
-          port,
-          (_, tracked) ->
-              (tracked.latest().isUp() && !tracked.latest().isInactiveMember()) ? null : tracked);
+          port, (_, tracked) -> tracked.latest().isInService() ? null : tracked);
     }
   }
 
-  /** Returns whether a port of {@code link} has carried nothing between its latest samples. */
+  /** Returns whether a port of {@code link} is down or out of its bundle, and carries nothing. */
   public boolean isOutOfService(int link) {
-    return listEnds(link).anyMatch(TrackedPort::isOutOfService);
+    return statusCheck.isOutOfService(2 * link) || statusCheck.isOutOfService(2 * link + 1);
   }
 
   /** Returns the times of the recent samples in which a port of {@code link} was down. */
@@ -237,12 +250,46 @@ public final class PortMonitor {
         .forEach((port, tracked) -> moved.trackedPorts.put(port, tracked.withPort(port)));
     moved.recentErrors.copyLevels(recentErrors, change);
     moved.statedSpeeds.copySpeeds(statedSpeeds, change);
+    moved.statusCheck.copySeries(statusCheck, change);
+    moved.loadCheck.copyResults(loadCheck, change);
     return moved;
+  }
+
+  /** Reports the counters that other inputs contradict, and errors of an unknown kind. */
+  public void addProblems(Topology topology, InputProblem.Collector problems) {
+    loadCheck
+        .listUndercountingDevices(topology)
+        .forEach(
+            device ->
+                problems.addSubject(Kind.UNDERCOUNTED_LOAD, topology.getDeviceName(device), 0));
+    statusCheck
+        .listRefutedPorts()
+        .forEach(
+            port -> problems.addSubject(Kind.CONTRADICTED_STATUS, describePort(port, topology), 0));
+    trackedPorts.forEach(
+        (port, tracked) -> {
+          if (hasStatus(port, InterfaceCounters.UNCLASSIFIED_ERRORS)) {
+            tracked
+                .findLastingErrors()
+                .ifPresent(
+                    errors ->
+                        problems.addSubject(
+                            Kind.UNCLASSIFIED_ERRORS,
+                            describePort(port, topology),
+                            Rounding.roundFigure(errors.computeErrorRate())));
+          }
+        });
+  }
+
+  private static String describePort(int port, Topology topology) {
+    return topology.getDeviceName(topology.getSourceDevice(port))
+        + " on "
+        + topology.getLinkId(port >> 1);
   }
 
   /** See {@link StatedSpeeds#findOverstatedLinks}. */
   public SortedMap<Integer, Float> findOverstatedLinks(Topology topology) {
-    return statedSpeeds.findOverstatedLinks(topology, this::isPolled);
+    return statedSpeeds.findOverstatedLinks(topology, this::hadFullSpeed);
   }
 
   /** A port that never had the inventory's speed shows a mistake in the inventory, not a fault. */
@@ -257,8 +304,17 @@ public final class PortMonitor {
     return trackedPorts.keySet().stream().mapToInt(port -> port >> 1).distinct();
   }
 
-  /** Returns whether a port of {@code link} has ever sent a sample with the inventory's speed. */
+  /** Returns whether a port of {@code link} is expected to send samples that show its load. */
   public boolean isPolled(int link) {
+    return IntStream.of(2 * link, 2 * link + 1)
+        .anyMatch(
+            port ->
+                getFullSpeedReading(port) != CompactReading.NONE
+                    && !loadCheck.isUndercounting(port));
+  }
+
+  /** Returns whether a port of {@code link} has ever sent a sample with the inventory's speed. */
+  private boolean hadFullSpeed(int link) {
     return getFullSpeedReading(2 * link) != CompactReading.NONE
         || getFullSpeedReading(2 * link + 1) != CompactReading.NONE;
   }
@@ -309,7 +365,7 @@ public final class PortMonitor {
             .filter(TrackedPort::isSpeedRepeated)
             .flatMap(end -> end.computeTraffic(false).stream())
             .toList(),
-        List.of(listTraffic(2 * link), listTraffic(2 * link + 1)),
+        List.of(listTraffic(2 * link, topology), listTraffic(2 * link + 1, topology)),
         List.of(usualLoads.getUtilization(2 * link), usualLoads.getUtilization(2 * link + 1)),
         ends.stream()
             .flatMap(end -> findOwnErrors(end, topology).stream())
@@ -329,6 +385,8 @@ public final class PortMonitor {
   /** Returns the lasting input errors of {@code end}, unless another link may be their cause. */
   private Optional<PortTraffic> findOwnErrors(TrackedPort end, Topology topology) {
     return end.findLastingErrors()
+        .map(errors -> loadCheck.correctInput(errors, topology))
+        .filter(PortTraffic::hasExcessErrors)
         .filter(
             errors ->
                 !new ForwardedErrors(topology, new PortSamples(), recentErrors, nowMs)
@@ -363,12 +421,17 @@ public final class PortMonitor {
         << (port & 1);
   }
 
-  private List<PortTraffic> listTraffic(int directedLink) {
-    return Stream.concat(
-            Stream.ofNullable(trackedPorts.get(directedLink))
-                .flatMap(end -> end.computeTraffic(true).stream()),
-            Stream.ofNullable(trackedPorts.get(directedLink ^ 1))
-                .flatMap(end -> end.computeTraffic(false).stream()))
+  private List<PortTraffic> listTraffic(int directedLink, Topology topology) {
+    double speedGbps = LinkSpeeds.getSpeedGbps(topology, directedLink >> 1);
+    return Stream.of(directedLink, directedLink ^ 1)
+        .flatMap(
+            port ->
+                Stream.ofNullable(trackedPorts.get(port))
+                    .flatMap(end -> end.computeTraffic(port == directedLink).stream())
+                    .filter(
+                        traffic ->
+                            !loadCheck.isUndercounting(port)
+                                || traffic.computeUtilization(speedGbps) >= MIN_BUSY_UTILIZATION))
         .toList();
   }
 
@@ -384,6 +447,8 @@ public final class PortMonitor {
     statedSpeeds.writeTo(writer);
     writer.writeVarLong(nowMs);
     recentErrors.writeTo(writer);
+    statusCheck.writeTo(writer);
+    loadCheck.writeTo(writer);
   }
 
   public static PortMonitor readFrom(BinaryReader reader, int version) {
@@ -406,6 +471,10 @@ public final class PortMonitor {
     monitor.nowMs = version > 4 ? reader.readVarLong() : 0;
     if (version > 5) {
       monitor.recentErrors.readLevels(reader);
+    }
+    if (version > 7) {
+      monitor.statusCheck.readSeries(reader);
+      monitor.loadCheck.readResults(reader);
     }
     return monitor;
   }

@@ -16,6 +16,10 @@ record PortReading(int port, long timeMs, InterfaceCounters counters) {
     return isUp() && (counters.status() & InterfaceCounters.INACTIVE_MEMBER) != 0;
   }
 
+  boolean isInService() {
+    return isUp() && !isInactiveMember();
+  }
+
   boolean isUp() {
     return (counters.status() & InterfaceCounters.OPERATIONAL_UP) != 0;
   }

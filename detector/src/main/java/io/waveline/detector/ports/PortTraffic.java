@@ -122,6 +122,19 @@ public record PortTraffic(
             directedLink, fromMs, toMs, octetCount, estimate, errorCount, discardCount);
   }
 
+  /** Returns this interval with the octets of {@code minUtilization}, if it has fewer. */
+  PortTraffic withMinUtilization(double minUtilization, double speedGbps) {
+    long minOctetCount = (long) (minUtilization * speedGbps * 1e6 * (double) (toMs - fromMs) / 8);
+    return new PortTraffic(
+        directedLink,
+        fromMs,
+        toMs,
+        Math.max(octetCount, minOctetCount),
+        packetCount,
+        errorCount,
+        discardCount);
+  }
+
   public double computeErrorRate() {
     return computeShare(errorCount);
   }

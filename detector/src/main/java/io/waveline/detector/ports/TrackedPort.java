@@ -90,12 +90,9 @@ record TrackedPort(
     return PortTraffic.subtractReadings(previous, latest, isOutput);
   }
 
-  /** One sample does not show this, since it may fall into an outage of a flapping link. */
-  boolean isOutOfService() {
-    return previous.timeMs() < latest.timeMs()
-        && Stream.of(previous, latest)
-            .allMatch(sample -> !sample.isUp() || sample.isInactiveMember())
-        && (previous.hasSameCounts(latest) || (previous.isUp() && latest.isUp()));
+  /** Returns the latest interval of each direction that has one. */
+  Stream<PortTraffic> listTraffic() {
+    return Stream.of(false, true).flatMap(isOutput -> computeTraffic(isOutput).stream());
   }
 
   LongStream listDownTimesMs() {

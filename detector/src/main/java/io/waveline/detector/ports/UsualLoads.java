@@ -41,6 +41,11 @@ final class UsualLoads {
     return Math.max(getMean(2 * directedLink + 1), getMean(2 * (directedLink ^ 1)));
   }
 
+  /** Returns the mean that {@code port} counts of {@code directedLink}, or 0 if it is unknown. */
+  double getPortUtilization(int port, int directedLink) {
+    return getMean(2 * port + (port == directedLink ? 1 : 0));
+  }
+
   private double getMean(int index) {
     return index < means.length ? Float.float16ToFloat(means[index]) : 0;
   }

@@ -11,7 +11,7 @@ public final class WorkingPorts {
     BitSet links = new BitSet();
     summary.fullSpeedPorts.forEach(entry -> links.set(entry.port() >> 1));
     summary.readings.stream()
-        .filter(reading -> !reading.isUp() || reading.isInactiveMember())
+        .filter(reading -> !reading.isInService())
         .forEach(reading -> links.clear(reading.port() >> 1));
     return links;
   }

@@ -33,7 +33,12 @@ final class SflowCounterSample {
   private static final int LAG_LENGTH = 56;
   private static final int AGGREGATOR_OFFSET = 16;
   private static final int ACTOR_STATE_OFFSET = 21;
-  private static final int LACP_DISTRIBUTING = 0x20;
+
+  /**
+   * The bits Aggregation and Distributing. Agents use the bit order of an LACPDU or the reverse one
+   * of the MIB, which exchanges these two.
+   */
+  private static final int LACP_MEMBER_BITS = 0x24;
 
   private static final int OPTICAL_MODULE = 10;
   private static final int FIRST_LANE_OFFSET = 20;
@@ -63,11 +68,9 @@ final class SflowCounterSample {
     } else if (type == ETHERNET_COUNTERS && length >= ETHERNET_LENGTH) {
       ethernetOffset = offset;
     } else if (type == LAG_PORT_STATISTICS && length >= LAG_LENGTH) {
-      int state = data[offset + ACTOR_STATE_OFFSET];
-      // A member of a static bundle has no LACP state.
+      // A state with neither bit is that of a static bundle, or host-sflow's 2 for "up".
       if (readOrZero(offset + AGGREGATOR_OFFSET) != 0
-          && state != 0
-          && (state & LACP_DISTRIBUTING) == 0) {
+          && Integer.bitCount(data[offset + ACTOR_STATE_OFFSET] & LACP_MEMBER_BITS) == 1) {
         extendedStatus |= InterfaceCounters.INACTIVE_MEMBER;
       }
     } else if (type == PORT_NAME && length >= Integer.BYTES) {
@@ -102,7 +105,8 @@ final class SflowCounterSample {
             sequence,
             BigEndian.getLong(data, genericOffset + SPEED_OFFSET),
             (BigEndian.getInt(data, genericOffset + STATUS_OFFSET) & InterfaceCounters.UP)
-                | extendedStatus,
+                | extendedStatus
+                | (hasFrameCheckCounter() ? 0 : InterfaceCounters.UNCLASSIFIED_ERRORS),
             BigEndian.getLong(data, genericOffset + INPUT_OCTETS_OFFSET),
             BigEndian.getInt(data, genericOffset + INPUT_PACKETS_OFFSET),
             BigEndian.getInt(data, genericOffset + INPUT_DISCARDS_OFFSET),
@@ -113,23 +117,28 @@ final class SflowCounterSample {
             BigEndian.getInt(data, genericOffset + OUTPUT_ERRORS_OFFSET)));
   }
 
+  private boolean hasFrameCheckCounter() {
+    return ethernetOffset >= 0
+        && BigEndian.getInt(data, ethernetOffset + FRAME_CHECK_ERRORS_OFFSET) != UNAVAILABLE;
+  }
+
   /**
-   * The counters overlap, and a switch may keep only some, so the larger count of frames applies.
-   * Symbol errors also occur between frames, and would hide its growth, so they apply only if it is
-   * 0. An oversized frame is its sender's error, not the link's.
+   * The generic counter includes oversized frames, and on some switches errors of layer 3, so it
+   * applies only without a counter of frame check errors. Symbol errors also occur between frames,
+   * and would hide the growth of the count, so they apply only if it is 0.
    */
   private int countDamagedFrames() {
-    int inputErrors = BigEndian.getInt(data, genericOffset + INPUT_ERRORS_OFFSET);
     if (ethernetOffset < 0) {
-      return inputErrors;
+      return BigEndian.getInt(data, genericOffset + INPUT_ERRORS_OFFSET);
     }
-    long genericErrors =
-        readOrZero(genericOffset + INPUT_ERRORS_OFFSET)
-            - readOrZero(ethernetOffset + OVERSIZED_FRAMES_OFFSET);
-    long frameErrors =
-        readOrZero(ethernetOffset + ALIGNMENT_ERRORS_OFFSET)
-            + readOrZero(ethernetOffset + FRAME_CHECK_ERRORS_OFFSET);
-    long damagedFrames = Math.max(genericErrors, frameErrors);
+    long alignmentErrors = readOrZero(ethernetOffset + ALIGNMENT_ERRORS_OFFSET);
+    long damagedFrames =
+        hasFrameCheckCounter()
+            ? alignmentErrors + readOrZero(ethernetOffset + FRAME_CHECK_ERRORS_OFFSET)
+            : Math.max(
+                alignmentErrors,
+                readOrZero(genericOffset + INPUT_ERRORS_OFFSET)
+                    - readOrZero(ethernetOffset + OVERSIZED_FRAMES_OFFSET));
     return (int)
         (damagedFrames > 0 ? damagedFrames : readOrZero(ethernetOffset + SYMBOL_ERRORS_OFFSET));
   }

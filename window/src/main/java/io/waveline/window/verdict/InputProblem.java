@@ -38,6 +38,12 @@ public record InputProblem(Kind kind, int count, List<Subject> subjects) {
     SPEED_UNITS,
     /** The value is the speed that the ports state. */
     OVERSTATED_SPEEDS,
+    /** The subject is a device whose ports count less than the flow records show. */
+    UNDERCOUNTED_LOAD,
+    /** The subject is a port that carries traffic, and states that it is out of service. */
+    CONTRADICTED_STATUS,
+    /** The subject is a port, and the value its share of frames with errors. */
+    UNCLASSIFIED_ERRORS,
     /** The value is the usual load over the stated speed. */
     OVERLOADED_LINKS,
     /** The value is the mean utilization. */

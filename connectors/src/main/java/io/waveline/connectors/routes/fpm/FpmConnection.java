@@ -42,15 +42,17 @@ final class FpmConnection extends ByteToMessageDecoder {
 
   private long settlingSinceMs = Long.MAX_VALUE;
 
-  private FpmConnection(Channel channel, SwitchFeed feed, long tableId, SourceLoop loop) {
+  private FpmConnection(Channel channel, SwitchFeed feed, FpmConfig config, SourceLoop loop) {
     this.channel = channel;
     this.feed = feed;
     this.loop = loop;
-    decoder = new NetlinkDecoder(feed.openTable(), tableId);
+    decoder =
+        new NetlinkDecoder(feed.openTable(), config.getTableId(), config.trustsKernelRoutes());
   }
 
-  static FpmConnection attachTo(Channel channel, SwitchFeed feed, long tableId, SourceLoop loop) {
-    FpmConnection connection = new FpmConnection(channel, feed, tableId, loop);
+  static FpmConnection attachTo(
+      Channel channel, SwitchFeed feed, FpmConfig config, SourceLoop loop) {
+    FpmConnection connection = new FpmConnection(channel, feed, config, loop);
     channel.pipeline().addLast(connection);
     return connection;
   }

@@ -22,7 +22,7 @@ import java.util.Map;
 /** Accepts the connections of zebra daemons, and identifies each switch by its source address. */
 public final class FpmSource implements RouteSource {
   private final SourceLoop loop;
-  private final long tableId;
+  private final FpmConfig config;
   private final Channel listener;
   private final Map<IpAddress, List<SwitchFeed>> feedsByAddress = new HashMap<>();
   private final Map<SwitchFeed, FpmConnection> connections = new HashMap<>();
@@ -31,7 +31,7 @@ public final class FpmSource implements RouteSource {
   /** Must not run on {@code loop}. */
   public FpmSource(FpmConfig config, SourceLoop loop) throws IOException {
     this.loop = loop;
-    tableId = config.getTableId();
+    this.config = config;
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(loop.getEventLoop())
@@ -103,7 +103,7 @@ public final class FpmSource implements RouteSource {
     }
     closeConnection(feeds.getFirst());
     connections.put(
-        feeds.getFirst(), FpmConnection.attachTo(channel, feeds.getFirst(), tableId, loop));
+        feeds.getFirst(), FpmConnection.attachTo(channel, feeds.getFirst(), config, loop));
   }
 
   private void closeConnection(SwitchFeed feed) {

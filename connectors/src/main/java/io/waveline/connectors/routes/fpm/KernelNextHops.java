@@ -44,6 +44,11 @@ final class KernelNextHops {
     hasCompleteTable = true;
   }
 
+  boolean isInterfaceNextHop(long id) {
+    NextHop nextHop = nextHops.get(id);
+    return nextHop != null && !nextHop.hasGateway();
+  }
+
   void recordUse(long id) {
     if (nextHops.containsKey(id)) {
       usedIds.add(id);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +47,10 @@ final class NetlinkDecoder {
 
   private static final int RTA_DST = 1;
   private static final int RTA_OIF = 4;
+  private static final int RTA_GATEWAY = 5;
   private static final int RTA_MULTIPATH = 9;
   private static final int RTA_TABLE = 15;
+  private static final int RTA_VIA = 18;
   private static final int RTA_ENCAP = 22;
   private static final int RTA_NH_ID = 30;
 
@@ -63,9 +66,11 @@ final class NetlinkDecoder {
   private final ForwardingTable table;
   private final KernelNextHops kernelNextHops;
   private final long tableId;
+  private final boolean trustsKernelRoutes;
   private boolean hasReadRoute;
 
-  NetlinkDecoder(ForwardingTable table, long tableId) {
+  NetlinkDecoder(ForwardingTable table, long tableId, boolean trustsKernelRoutes) {
+    this.trustsKernelRoutes = trustsKernelRoutes;
     this.table = table;
     this.tableId = tableId;
     kernelNextHops = new KernelNextHops(table);
@@ -118,9 +123,11 @@ final class NetlinkDecoder {
     hasReadRoute = true;
     Prefix prefix = Prefix.containing(address, route.getUnsignedByte(1));
     ByteBuf groupId = attributes.get(RTA_NH_ID);
+    boolean isKernelRoute = route.getUnsignedByte(5) == RTPROT_KERNEL;
     if (isDeletion) {
       table.removeRoute(prefix);
-    } else if (route.getUnsignedByte(7) != RTN_UNICAST) {
+    } else if (route.getUnsignedByte(7) != RTN_UNICAST
+        || (isKernelRoute && !trustsKernelRoutes && !isInterfaceRoute(attributes))) {
       table.putRoute(prefix, List.of());
     } else if (groupId != null) {
       long id = groupId.readUnsignedIntLE();
@@ -130,7 +137,15 @@ final class NetlinkDecoder {
       table.putRoute(prefix, readInlineMembers(attributes));
     }
     // Zebra sorts the next hops of a route that another program has installed.
-    table.setUnordered(prefix, route.getUnsignedByte(5) == RTPROT_KERNEL);
+    table.setUnordered(prefix, isKernelRoute);
+  }
+
+  /** Returns whether the route has no gateway, and so carries no traffic to another switch. */
+  private boolean isInterfaceRoute(Map<Integer, ByteBuf> attributes) {
+    ByteBuf groupId = attributes.get(RTA_NH_ID);
+    return groupId == null
+        ? Stream.of(RTA_GATEWAY, RTA_VIA, RTA_MULTIPATH).noneMatch(attributes::containsKey)
+        : kernelNextHops.isInterfaceNextHop(groupId.getUnsignedIntLE(groupId.readerIndex()));
   }
 
   private List<Member> readInlineMembers(Map<Integer, ByteBuf> attributes) {

@@ -26,8 +26,12 @@ public record GnmiConfig(
     @Nullable String origin,
     @Nullable String networkInstance,
     @Nullable String heartbeatPath,
+    @Nullable Integer heartbeatIntervalS,
     @Nullable Boolean readIfindexes) {
   private static final String ADDRESS_VARIABLE = "{address}";
+
+  /** A subscription ends after twice this time without a response. */
+  private static final int MAX_HEARTBEAT_INTERVAL_S = 30;
 
   public enum ValueEncoding {
     PROTO,
@@ -53,6 +57,12 @@ public record GnmiConfig(
       throw new IllegalArgumentException(
           "heartbeat_path is '%s'; expected a path without keys, such as /system/state/hostname"
               .formatted(heartbeatPath));
+    }
+    if (heartbeatIntervalS != null
+        && (heartbeatIntervalS < 1 || heartbeatIntervalS > MAX_HEARTBEAT_INTERVAL_S)) {
+      throw new IllegalArgumentException(
+          "heartbeat_interval_s is %d; expected 1 to %d"
+              .formatted(heartbeatIntervalS, MAX_HEARTBEAT_INTERVAL_S));
     }
   }
 
@@ -86,7 +96,20 @@ public record GnmiConfig(
     return requireNonNullElse(heartbeatPath, "/system/state/hostname");
   }
 
-  Gnmi.SubscribeRequest createRequest(String switchName, long heartbeatIntervalS) {
+  /** Returns by how much the heartbeat's interval exceeds its default for {@code timeoutS}. */
+  long getHeartbeatSlackMs(int timeoutS) {
+    return 1_000L * Math.max(0, getHeartbeatIntervalS(timeoutS) - getDefaultIntervalS(timeoutS));
+  }
+
+  private int getHeartbeatIntervalS(int timeoutS) {
+    return requireNonNullElse(heartbeatIntervalS, getDefaultIntervalS(timeoutS));
+  }
+
+  private static int getDefaultIntervalS(int timeoutS) {
+    return Math.max(1, timeoutS / 3);
+  }
+
+  Gnmi.SubscribeRequest createRequest(String switchName, int timeoutS) {
     Gnmi.SubscriptionList.Builder list =
         Gnmi.SubscriptionList.newBuilder()
             .setEncoding(
@@ -108,7 +131,7 @@ public record GnmiConfig(
     if (hasHeartbeat()) {
       addSubscription(list, getHeartbeatPath())
           .setMode(Gnmi.SubscriptionMode.SAMPLE)
-          .setSampleInterval(TimeUnit.SECONDS.toNanos(heartbeatIntervalS));
+          .setSampleInterval(TimeUnit.SECONDS.toNanos(getHeartbeatIntervalS(timeoutS)));
     }
     return Gnmi.SubscribeRequest.newBuilder().setSubscribe(list).build();
   }

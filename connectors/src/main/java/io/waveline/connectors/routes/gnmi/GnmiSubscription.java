@@ -91,7 +91,7 @@ final class GnmiSubscription {
     var call = channel.getChannel().newCall(GnmiMethods.SUBSCRIBE, CallOptions.DEFAULT);
     activeCall = new ActiveCall(call, channel, releasePermit);
     call.start(activeCall, headers);
-    call.sendMessage(config.createRequest(feed.getName(), Math.max(1, loop.getTimeoutS() / 3)));
+    call.sendMessage(config.createRequest(feed.getName(), loop.getTimeoutS()));
     call.request(1);
   }
 
@@ -118,6 +118,7 @@ final class GnmiSubscription {
     final GnmiChannels.SharedChannel channel;
     final Runnable releasePermit;
     private final long startMs = System.currentTimeMillis();
+    private final long slackMs = config.getHeartbeatSlackMs(loop.getTimeoutS());
 
     /** Null until the first response. */
     private @Nullable AftTree tree;
@@ -144,7 +145,7 @@ final class GnmiSubscription {
       }
       // A gateway that has lost the switch sends its next table without the deletions in between.
       if (hasSyncResponse
-          && ((config.hasHeartbeat() && receivedMs < loop.getConfirmedMs())
+          && ((config.hasHeartbeat() && receivedMs + slackMs < loop.getConfirmedMs())
               || (response.getSyncResponse() && hasBeenKnown && config.target() != null))) {
         retryCall(INTERRUPTION_REASON);
         return;
@@ -191,7 +192,7 @@ final class GnmiSubscription {
     }
 
     private void updateState(AftTree aft, long watermarkMs) {
-      if (config.hasHeartbeat() && latestTimestampMs < watermarkMs) {
+      if (config.hasHeartbeat() && latestTimestampMs < watermarkMs - slackMs) {
         reportLossOnce(
             SwitchState.SILENT,
             "its latest notification is older than timeout_s; check its clock, and that it samples heartbeat_path with the time of sending");
@@ -224,7 +225,7 @@ final class GnmiSubscription {
       boolean hasGap =
           config.hasHeartbeat()
               && hasBeenKnown
-              && aliveMs - latestTimestampMs > 1_000L * loop.getTimeoutS();
+              && aliveMs - latestTimestampMs > 1_000L * loop.getTimeoutS() + slackMs;
       latestTimestampMs = Math.max(latestTimestampMs, aliveMs);
       if (hasGap) {
         retryCall(INTERRUPTION_REASON);

@@ -40,7 +40,7 @@ final class FpmSourceTest {
 
   @BeforeEach
   void startSource() throws IOException {
-    source = new FpmSource(new FpmConfig(new Endpoint("127.0.0.1", 0), null), loop);
+    source = new FpmSource(new FpmConfig(new Endpoint("127.0.0.1", 0), null, null), loop);
     feed = new RunningFeed(loop, source);
   }
 
@@ -260,6 +260,40 @@ final class FpmSourceTest {
 
       feed.waitForLoss(expectedReason);
       assertThat(zebra.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  /** FRR 10.3 never reports the deletion of a route that another program has added. */
+  @ParameterizedTest
+  @CsvSource({"false, unknown", "true, [2]"})
+  void knowsAKernelRouteOverAGatewayOnlyIfItsDeletionIsReported(
+      boolean isReported, String expectedNextHops) throws Exception {
+    SourceLoop otherLoop = new SourceLoop(3);
+    source =
+        new FpmSource(new FpmConfig(new Endpoint("127.0.0.1", 0), null, isReported), otherLoop);
+    byte[] interfaceRoute =
+        encodeRoute("10.1.0.0/24", MAIN_TABLE, encodeAttribute(4, encodeInts(1)));
+    byte[] inlineRoute =
+        encodeRoute(
+            "10.2.0.0/24",
+            MAIN_TABLE,
+            encodeAttribute(4, encodeInts(2)),
+            encodeAttribute(5, encodeInts(2)));
+    byte[] groupRoute = encodeGroupRoute("10.3.0.0/24", 22);
+    // The protocol RTPROT_KERNEL.
+    List.of(interfaceRoute, inlineRoute, groupRoute).forEach(route -> route[21] = 2);
+    try (RunningFeed otherFeed = new RunningFeed(otherLoop, source);
+        Socket zebra = openConnection()) {
+      sendFrames(zebra, encodeGateway(2), interfaceRoute, inlineRoute, groupRoute);
+
+      otherFeed.waitForRoutes(
+          Map.of(
+              "10.1.0.0/24",
+              "[1]",
+              "10.2.0.0/24",
+              expectedNextHops,
+              "10.3.0.0/24",
+              expectedNextHops));
     }
   }
 

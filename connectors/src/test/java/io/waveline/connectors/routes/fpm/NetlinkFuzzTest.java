@@ -32,7 +32,7 @@ public final class NetlinkFuzzTest {
   public static void fuzzerTestOneInput(byte[] input) {
     SingleSwitchSource source = new SingleSwitchSource();
     try {
-      new NetlinkDecoder(source.getTable(), MAIN_TABLE)
+      new NetlinkDecoder(source.getTable(), MAIN_TABLE, /* trustsKernelRoutes= */ false)
           .readMessages(Unpooled.wrappedBuffer(input), 0);
     } catch (InvalidInputException _) {
       return;

@@ -172,6 +172,22 @@ final class GnmiSourceTest {
   }
 
   @Test
+  void switchStaysKnownBetweenHeartbeatsThatAreRarerThanTheTimeout() throws Exception {
+    startSource(
+        InsecureServerCredentials.create(), "plaintext: true\nheartbeat_interval_s: 20", "secret");
+    Subscriber subscriber = synchronizeRoutes(server.awaitSubscriber());
+    assertThat(subscriber.request.getSubscriptionList().getLast().getSampleInterval())
+        .isEqualTo(20_000_000_000L);
+
+    subscriber.sendsHeartbeats = false;
+    Thread.sleep(4_000);
+    subscriber.sendsHeartbeats = true;
+    Thread.sleep(200);
+
+    assertThat(feed.published.findRoutes()).contains(INITIAL_ROUTES);
+  }
+
+  @Test
   void lateRouteChangeMakesTheSwitchUnknownAlthoughItsHeartbeatIsOnTime() throws Exception {
     Subscriber subscriber = synchronizeRoutes(startPlaintext());
 
