@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
  * tasks on one thread, before it runs the tasks on several, so the result does not depend on their
  * order.
  */
+@SuppressWarnings("EnumOrdinal") // The ordinals index arrays, and are never stored.
 public final class WorkBudget {
   /** Its multiples, modulo 1, spread evenly over any number of consecutive windows. */
   private static final double GOLDEN_RATIO = 1.618033988749895;

@@ -94,7 +94,8 @@ final class CablesInSeries {
       if (suspects.slowCount
           >= Math.max(MIN_SLOW_FLOW_COUNT, MIN_SLOW_FLOW_SHARE * total.slowCount)) {
         List<Integer> firstLinks = ranking.subList(0, index + 1);
-        return index == 0 || compareWithOtherHosts(suspects, total) >= Explainer.CAUSE_COST * index
+        return index == 0
+                || compareWithOtherHosts(suspects, total) >= CauseSelection.CAUSE_COST * index
             ? listCables(uplink, topology)
                 .filter(cable -> firstLinks.contains(findFirstLink(cable, topology)))
             : IntStream.empty();

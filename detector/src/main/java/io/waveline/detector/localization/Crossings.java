@@ -21,12 +21,11 @@ final class Crossings {
     packedWeights.add(flow.weights[hopIndex] << 2 | (flow.record.hops()[hopIndex] & 3));
   }
 
-  /** Adds {@code sign} times the link's {@code cellRates} to each flow. */
-  void applyRates(double[] cellRates, int sign) {
+  void forEachFlow(CauseRates.FlowVisitor visitor) {
     for (int index = 0; index < flows.size(); index++) {
       int packed = packedWeights.getInt(index);
       double weight = (double) (packed >> 2) / LinkRows.FULL_WEIGHT;
-      flows.get(index).addRates(weight, cellRates, packed & 3, sign);
+      visitor.visitFlow(flows.get(index), weight, packed & 3);
     }
   }
 }

@@ -8,16 +8,13 @@ import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a candidate's {@link WindowEvidence#logRatios} for a mixture: the fault replaces the
  * level of a share of the flows, except where another cause has affected them already.
- *
- * @param logRatios receives the result
- * @param isMarginal whether the selected causes are ignored
  */
-public record EffectEvidence(
-    WindowEvidence evidence, Observation observation, double[] logRatios, boolean isMarginal) {
+public final class EffectEvidence {
   /**
    * The most that a repeated flow adds, in nats: about what it costs to expect one more outlier.
    */
@@ -25,26 +22,46 @@ public record EffectEvidence(
 
   private static final double MAX_SAME_FLOW_EVIDENCE = 0.15;
 
-  EffectEvidence(WindowEvidence evidence, Observation observation) {
-    this(evidence, observation, evidence.logRatios, /* isMarginal= */ false);
+  private final WindowEvidence evidence;
+  private final Observation observation;
+
+  /** Null if the link is tested as the only cause. */
+  private final @Nullable CauseRates otherCauses;
+
+  private final double[] logRatios = new double[CHANNEL_COUNT * Hypotheses.EFFECT_COUNT];
+
+  private EffectEvidence(
+      WindowEvidence evidence, @Nullable CauseRates otherCauses, Observation observation) {
+    this.evidence = evidence;
+    this.otherCauses = otherCauses;
+    this.observation = observation;
   }
 
   /** Returns the log-likelihood ratio of {@code hypothesis} if the link is the only cause. */
   public static double computeMarginalLogRatio(
       WindowEvidence evidence, int hypothesis, Observation observation) {
-    double[] logRatios = new double[evidence.logRatios.length];
-    new EffectEvidence(evidence, observation, logRatios, /* isMarginal= */ true).testEffects();
-    return Hypotheses.sumChannels(logRatios, hypothesis);
+    return Hypotheses.sumChannels(
+        new EffectEvidence(evidence, null, observation).testEffects(), hypothesis);
   }
 
-  void testEffects() {
+  /** Returns the log-likelihood ratios by channel and effect. */
+  static double[] computeLogRatios(
+      WindowEvidence evidence, CauseRates otherCauses, Observation observation) {
+    return new EffectEvidence(evidence, otherCauses, observation).testEffects();
+  }
+
+  private double getAffectedProbability(Member member) {
+    return otherCauses == null ? 0 : otherCauses.getAffectedProbability(member.flow);
+  }
+
+  private double[] testEffects() {
     // Distinct, certain members that nothing else explains have equal terms at each level.
     int[] plainCounts = new int[CHANNEL_COUNT * LEVEL_COUNT];
     Member[] plainMembers = new Member[plainCounts.length];
     for (Member member : evidence.members) {
       if (member.weight == 1
           && !member.isRepeat
-          && member.flow.baselineRate + member.flow.getAffectedProbability()
+          && member.flow.baselineRate + getAffectedProbability(member)
               < WindowEvidence.NEGLIGIBLE_RATE) {
         int index = member.channel * LEVEL_COUNT + member.flow.record.level();
         plainCounts[index]++;
@@ -61,6 +78,7 @@ public record EffectEvidence(
     for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
       addNormalFlows(channel);
     }
+    return logRatios;
   }
 
   /** Adds {@code count} outliers like {@code member}. */
@@ -69,9 +87,10 @@ public record EffectEvidence(
     int level = member.flow.record.level();
     double levelRate = observation.model().getLevelRate(link, level);
     double nullRate = Math.min(1, levelRate + member.flow.baselineRate);
-    double otherRate = isMarginal ? member.flow.baselineRate : evidence.getAddedRate(member);
+    double otherRate =
+        otherCauses == null ? member.flow.baselineRate : evidence.getAddedRate(member, otherCauses);
     double scale = member.weight / (levelRate + otherRate);
-    double unaffectedShare = isMarginal ? 1 : 1 - member.flow.getAffectedProbability();
+    double unaffectedShare = 1 - getAffectedProbability(member);
     double weight =
         count / (double) observation.model().getDispersion(link, Severity.getBand(level));
     double limit = getEvidenceLimit(member);

@@ -3,7 +3,6 @@ package io.waveline.detector.localization;
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
 import io.waveline.detector.localization.WindowEvidence.Member;
-import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.FastLog;
 import java.util.Arrays;
 import java.util.List;
@@ -19,17 +18,18 @@ final class JointFit {
 
   private JointFit() {}
 
-  /** Returns the gain in nats, given the backgrounds of the latest separate fit. */
-  static double computeGain(WindowEvidence evidence, Observation observation) {
+  /** Returns the gain in nats, given the backgrounds of the {@code separate} fit. */
+  static double computeGain(RateFit separate) {
+    WindowEvidence evidence = separate.evidence;
     List<Member> members = evidence.members;
-    double[] rates = evidence.rates.clone();
+    double[] rates = separate.rates.clone();
     double[] counts = new double[rates.length];
     // Expectation maximization, from the separate rates.
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
       Arrays.fill(counts, 0);
       for (int first = 0, end; first < members.size(); first = end) {
         end = findEnd(members, first);
-        double rate = members.get(first).getBackground() + sumRates(members, first, end, rates);
+        double rate = separate.backgrounds[first] + sumRates(members, first, end, rates);
         for (int index = first; index < end; index++) {
           Member member = members.get(index);
           counts[member.getCell()] += evidence.getScale(member) * member.weight / rate;
@@ -45,14 +45,14 @@ final class JointFit {
       Member member = members.get(first);
       gains[member.getCell() % BAND_COUNT] +=
           evidence.getScale(member)
-              * FastLog.log(1 + sumRates(members, first, end, rates) / member.getBackground());
+              * FastLog.log(1 + sumRates(members, first, end, rates) / separate.backgrounds[first]);
     }
     double gain = 0;
     for (int cell = 0; cell < rates.length; cell++) {
       gains[cell % BAND_COUNT] -= rates[cell] * evidence.getTestedCount(cell);
     }
     for (int band = 0; band < BAND_COUNT; band++) {
-      gain += Math.max(0, gains[band]) / observation.model().getDispersion(evidence.link, band);
+      gain += Math.max(0, gains[band]) / evidence.getDispersion(band);
     }
     return gain;
   }

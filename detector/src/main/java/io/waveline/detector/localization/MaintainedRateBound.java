@@ -50,7 +50,7 @@ final class MaintainedRateBound {
 
   /**
    * Scales down each channel of {@code rates}: first the deep bands, and then all bands. The limit
-   * has no tolerance, because {@link WindowEvidence.SlowFlow#addRates} adds one.
+   * has no tolerance, because {@link CauseRates} adds one.
    */
   void limitRates(double[] rates) {
     for (int channel = 0; channel < Cells.COUNT / BAND_COUNT; channel++) {

@@ -115,31 +115,33 @@ final class OpaqueExposures {
   }
 
   /**
-   * Returns, by direction, the highest share of its flows that {@code alternative} can affect. Only
-   * the flows that are known to cross it bound that share, since a hash may keep all others off it.
-   * The ACK channels that follow have a bound for each counted flow, since a bundle's hash spreads
-   * ACKs as it spreads data. Maintenance excludes the data flows, which leaves the rate among all
-   * flows whose ACKs may cross the link. {@code alternative} has just been fitted.
+   * Returns, by direction, the highest share of its flows that the link of {@code fit} can affect.
+   * Only the flows that are known to cross it bound that share, since a hash may keep all others
+   * off it. The ACK channels that follow have a bound for each counted flow, since a bundle's hash
+   * spreads ACKs as it spreads data. Maintenance excludes the data flows, which leaves the rate
+   * among all flows whose ACKs may cross the link.
    */
-  static double[] estimateMaxRates(WindowEvidence alternative) {
-    alternative.assignResponsibilities();
+  static double[] estimateMaxRates(RateFit fit) {
+    WindowEvidence alternative = fit.evidence;
     double[] rates = new double[CHANNEL_COUNT];
     for (int direction = 0; direction < 2; direction++) {
       rates[direction] = alternative.hasKnownPaths(direction) ? 0 : 1;
       if (alternative.isMaintained) {
-        rates[2 + direction] = alternative.computeMaxRate(2 + direction);
+        rates[2 + direction] = alternative.computeMaxRate(fit.rates, 2 + direction);
       } else if (alternative.isRedundant()) {
-        rates[2 + direction] = MAX_ACK_SHARE_RATIO * alternative.computeMaxRate(direction);
+        rates[2 + direction] =
+            MAX_ACK_SHARE_RATIO * alternative.computeMaxRate(fit.rates, direction);
       } else {
         // The data flows of a next hop are miscounted if its switch's ifindexes are wrong.
         rates[2 + direction] = Double.POSITIVE_INFINITY;
       }
     }
-    for (Member member : alternative.members) {
+    for (int index = 0; index < alternative.members.size(); index++) {
+      Member member = alternative.members.get(index);
       if (member.weight == 1 && member.channel < 2) {
         rates[member.channel] +=
             WindowEvidence.CAUSE_RATE_FACTOR
-                * member.responsibility
+                * fit.getResponsibility(index)
                 * alternative.getScale(member)
                 / Math.max(
                     1,
