@@ -28,8 +28,6 @@ import io.waveline.window.checkpoint.OpenAlarms;
 import io.waveline.window.checkpoint.Section;
 import java.util.BitSet;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** The detector's part of the checkpoint. Its components are mutable. */
 record DetectorState(
@@ -53,9 +51,7 @@ record DetectorState(
   private static final Section PEERS = new Section("peer_groups", 2);
   private static final Section FIRST_PEERS = new Section("peer_groups", 1);
   private static final Section RATES = new Section("fabric_rates", 1);
-  private static final Section EXPORTS = new Section("export_profile", 6);
-  private static final int OLDEST_EXPORTS_VERSION = 2;
-  private static final Section WATCHLIST = new Section("watchlist", 12);
+  private static final Section WATCHLIST = new Section("watchlist", 13);
 
   private static final Section HOSTS = new Section("host_offsets", 1);
   private static final Section REFERENCES = new Section("reference_baselines", 2);
@@ -70,7 +66,7 @@ record DetectorState(
   private static final Section IDLE_CABLES = new Section("idle_cables", 1);
 
   /** A new version must migrate it, or the open advisories would never be superseded. */
-  private static final Section ADVISORIES = new Section("advisories", 2);
+  private static final Section ADVISORIES = new Section("advisories", 3);
 
   /** A new version must migrate it, or a fault that is under way would be learned as normal. */
   private static final Section BASELINES = new Section("link_baselines", 1);
@@ -90,7 +86,7 @@ record DetectorState(
                 checkpoint
                     .readSection(BASELINES, LinkBaselines::readFrom)
                     .orElseGet(() -> new LinkBaselines(previous.getLinkCount())),
-            () -> readExports(checkpoint),
+            () -> ExportProfile.readFrom(checkpoint),
             Map::entry);
     DetectorState state =
         new DetectorState(
@@ -147,18 +143,6 @@ record DetectorState(
         : state.changeTopology(previous, topology, context.startMs());
   }
 
-  private static ExportProfile readExports(Checkpoint checkpoint) {
-    return IntStream.rangeClosed(OLDEST_EXPORTS_VERSION, EXPORTS.version())
-        .mapToObj(
-            version ->
-                checkpoint.readSection(
-                    new Section(EXPORTS.name(), version),
-                    reader -> ExportProfile.readFrom(reader, version)))
-        .flatMap(Optional::stream)
-        .findFirst()
-        .orElseGet(ExportProfile::new);
-  }
-
   void writeTo(Checkpoint checkpoint, Parallelism parallelism) {
     checkpoint.writeSection(TRAFFIC, traffic::writeTo);
     checkpoint.writeSection(PORTS, ports::writeTo);
@@ -180,7 +164,7 @@ record DetectorState(
     checkpoint.writeSection(HOSTS, hosts::writeTo);
     checkpoint.writeSection(REFERENCES, references::writeTo);
     parallelism.runTasks(
-        () -> checkpoint.writeSection(EXPORTS, exports::writeTo),
+        () -> exports.writeTo(checkpoint),
         () -> checkpoint.writeSection(WATCHLIST, watchlist::writeTo),
         () ->
             checkpoint.writeSection(

@@ -1,7 +1,7 @@
 package io.waveline.detector;
 
 import io.waveline.detector.baseline.LinkBaselines;
-import io.waveline.detector.exporters.ExporterModels;
+import io.waveline.detector.exporters.ExporterReports;
 import io.waveline.detector.localization.Positions;
 import io.waveline.detector.observation.Capacities;
 import io.waveline.detector.observation.Observation;
@@ -38,6 +38,7 @@ final class DiagnosticsBuilder {
   static Diagnostics createDiagnostics(
       WindowContext context,
       DetectorState state,
+      ExporterReports exporters,
       boolean hasRecords,
       @Nullable Observation observation,
       CounterMap statistics,
@@ -67,10 +68,9 @@ final class DiagnosticsBuilder {
                         topology.getDeviceName(entry.getKey()),
                         Rounding.roundFigure(entry.getValue())))
             .toList();
-    ExporterModels exporters = state.exports().getExporters();
-    List<LongTimeout> longTimeouts = exporters.listLongTimeouts(topology);
+    List<LongTimeout> longTimeouts = exporters.listLongTimeouts();
     InputProblem.Collector problems = new InputProblem.Collector();
-    exporters.addProblems(topology, problems);
+    exporters.addProblems(problems);
     IntStream.range(0, topology.getSwitchCount())
         .filter(
             device ->
@@ -144,7 +144,7 @@ final class DiagnosticsBuilder {
     return new Diagnostics(
         isWarmingUp,
         records,
-        exporters.estimateTimeoutSeconds(),
+        exporters.getTimeoutSeconds(),
         shares.size(),
         contradictions,
         longTimeouts.size(),

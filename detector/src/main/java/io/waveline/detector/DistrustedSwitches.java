@@ -1,6 +1,7 @@
 package io.waveline.detector;
 
-import io.waveline.window.Parallelism;
+import io.waveline.detector.baseline.ExportProfile;
+import io.waveline.detector.topology.TopologyChange;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
 import java.util.Set;
@@ -12,10 +13,12 @@ public final class DistrustedSwitches {
 
   /** {@code checkpoint} is the one with which the window of {@code context} began. */
   public static Set<String> readNames(Checkpoint checkpoint, WindowContext context) {
-    return DetectorState.readFrom(checkpoint, context, Parallelism.NONE)
-        .exports()
-        .findDistrustedSwitches()
-        .stream()
+    ExportProfile profile = ExportProfile.readFrom(checkpoint);
+    if (context.hasNewTopology()) {
+      profile.renumberSwitches(
+          new TopologyChange(context.previousTopology(), context.topology())::mapSwitch);
+    }
+    return profile.findDistrustedSwitches().stream()
         .mapToObj(context.topology()::getDeviceName)
         .collect(Collectors.toUnmodifiableSet());
   }

@@ -17,7 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The part of one window's step that concerns drains: load history, advice and observations. */
-final class DrainAnalysis {
+public final class DrainAnalysis {
   private final OutsideLoad outsideLoad;
   private final RecentLoads recentLoads;
   private @Nullable DrainObserver observer;
@@ -82,7 +82,8 @@ final class DrainAnalysis {
   }
 
   /** Follows the last round. An incomplete window, or one of the warm-up, observes nothing. */
-  List<DrainObservation> observeDrains(List<DrainQuery> queries, WindowMaintenance scheduled) {
+  public List<DrainObservation> observeDrains(
+      List<DrainQuery> queries, WindowMaintenance scheduled) {
     return observer == null || (queries.isEmpty() && scheduled.isEmpty())
         ? List.of()
         : observer.observeDrains(queries, scheduled);

@@ -9,11 +9,11 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.TestFabric.Flow;
+import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.ExporterCorrection;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.flow.FlowRecord;
-import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
-import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.verdict.Diagnostics;
 import io.waveline.window.verdict.InputProblem;
 import io.waveline.window.verdict.InputProblem.Kind;
@@ -417,10 +417,8 @@ class ExporterBehaviorTest {
     }
     WindowContext context = fabric.createContext();
     assertThat(
-            DetectorState.readFrom(Checkpoint.decode(fabric.checkpoint), context, Parallelism.NONE)
-                .exports()
-                .getExporters()
-                .createCorrections(context.topology())
+            CountQuery.decode(new InProcessStep(context, fabric.checkpoint).getModel())
+                .corrections()
                 .values())
         .extracting(ExporterCorrection::sliceSeconds)
         .as("measured active timeout")

@@ -2,10 +2,11 @@ package io.waveline.detector.baseline;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.detector.exporters.ExporterModels;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.Statistic;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.NavigableMap;
@@ -17,6 +18,10 @@ import java.util.function.IntUnaryOperator;
  * and which switches forward differently from their routes.
  */
 public final class ExportProfile {
+  /** The earlier versions, from {@link #OLDEST_VERSION} on, end with the exporter models. */
+  public static final Section SECTION = new Section("export_profile", 7);
+
+  public static final int OLDEST_VERSION = 2;
 
   private static final float RETENTION = 0.9f;
 
@@ -36,12 +41,6 @@ public final class ExportProfile {
 
   /** By switch: decayed counts of contradicted and of checked records. */
   private final TreeMap<Integer, float[]> contradictions = new TreeMap<>();
-
-  private ExporterModels exporters = new ExporterModels();
-
-  public ExporterModels getExporters() {
-    return exporters;
-  }
 
   /**
    * Returns whether records from later switches on a path are mostly of flows not exported before.
@@ -114,7 +113,6 @@ public final class ExportProfile {
     contradictions.clear();
     previous.forEach((device, counts) -> contradictions.put(mapping.applyAsInt(device), counts));
     contradictions.headMap(0).clear();
-    exporters.renumberSwitches(mapping);
   }
 
   private static void applyDecay(float[] counts) {
@@ -123,16 +121,28 @@ public final class ExportProfile {
     }
   }
 
-  public void writeTo(BinaryWriter writer) {
+  public void writeTo(Checkpoint checkpoint) {
+    checkpoint.writeSection(SECTION, this::writeTo);
+  }
+
+  private void writeTo(BinaryWriter writer) {
     Codecs.writeFloats(writer, sums);
 
     writer.writeList(
         contradictions.entrySet(),
         (entry, _) -> Codecs.writeFloats(writer.writeVarLong(entry.getKey()), entry.getValue()));
-    exporters.writeTo(writer);
   }
 
-  public static ExportProfile readFrom(BinaryReader reader, int version) {
+  public static ExportProfile readFrom(Checkpoint checkpoint) {
+    return checkpoint
+        .readAnyVersion(
+            SECTION,
+            (reader, version) -> version < OLDEST_VERSION ? new ExportProfile() : readFrom(reader))
+        .orElseGet(ExportProfile::new);
+  }
+
+  /** Leaves {@code reader} at the exporter models, if the section has them. */
+  public static ExportProfile readFrom(BinaryReader reader) {
     ExportProfile profile = new ExportProfile();
 
     Codecs.readFloats(reader, profile.sums);
@@ -142,7 +152,6 @@ public final class ExportProfile {
       profile.contradictions.put(reader.readVarInt(), counts);
       Codecs.readFloats(reader, counts);
     }
-    profile.exporters = ExporterModels.readFrom(reader, version);
     return profile;
   }
 }

@@ -110,18 +110,27 @@ final class ExporterModel {
     }
   }
 
+  /** Returns {@link #windowCount} after one more window. */
+  float computeNextWindowCount() {
+    return windowCount * RETENTION + 1;
+  }
+
+  /** Returns an element of {@link #sums} after a window with {@code windowCounts}. */
+  float computeNextSum(int column, long[] windowCounts) {
+    float retention =
+        column >= ExporterCounts.LONG_RECORDS
+                && column != ExporterCounts.SHARED_END_RECORDS
+                && column < ExporterCounts.OWN_RESPONSES
+            ? LONG_RECORD_RETENTION
+            : RETENTION;
+    return (sums[column] < MIN_SUM ? 0 : sums[column] * retention) + (float) windowCounts[column];
+  }
+
   void learnWindow(long[] windowCounts, long endSecond) {
     counts = windowCounts;
-    windowCount = windowCount * RETENTION + 1;
+    windowCount = computeNextWindowCount();
     for (int column = 0; column < sums.length; column++) {
-      float retention =
-          column >= ExporterCounts.LONG_RECORDS
-                  && column != ExporterCounts.SHARED_END_RECORDS
-                  && column < ExporterCounts.OWN_RESPONSES
-              ? LONG_RECORD_RETENTION
-              : RETENTION;
-      sums[column] =
-          (sums[column] < MIN_SUM ? 0 : sums[column] * retention) + (float) counts[column];
+      sums[column] = computeNextSum(column, counts);
     }
 
     SliceSample longest = SliceSample.decodeByDuration(counts[ExporterCounts.LONGEST_SLICE]);
@@ -245,6 +254,14 @@ final class ExporterModel {
       return Math.clamp(seconds, REQUIRED_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS);
     }
     return longestSeconds > 0 ? REQUIRED_TIMEOUT_SECONDS : 0;
+  }
+
+  /** Returns the active timeout that a record has shown, or 0. */
+  int getMeasuredTimeoutSeconds() {
+    if (slices.getSliceSeconds() > 0) {
+      return slices.getSliceSeconds();
+    }
+    return longestSeconds >= REQUIRED_TIMEOUT_SECONDS - 1 ? longestSeconds : 0;
   }
 
   /**

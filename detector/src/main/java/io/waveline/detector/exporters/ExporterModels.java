@@ -2,6 +2,7 @@ package io.waveline.detector.exporters;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.partition.IndexRange;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.ExporterCorrection;
 import io.waveline.detector.rounds.ExporterCounts;
@@ -9,104 +10,148 @@ import io.waveline.detector.rounds.Statistic;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
-import io.waveline.window.verdict.Diagnostics.LongTimeout;
-import io.waveline.window.verdict.InputProblem;
-import io.waveline.window.verdict.InputProblem.Kind;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 
-/** The {@link ExporterModel} of each switch that exports, as a part of the checkpoint. */
+/** The {@link ExporterModel} of each switch in a range that exports, as a part of a checkpoint. */
 public final class ExporterModels {
-  private static final double MIN_INBOUND_RACK_SHARE = 0.9;
+  /** Its versions continue those of the section {@code export_profile}, which had the models. */
+  public static final Section SECTION = new Section("exporter_models", 6);
 
-  /**
-   * Above this share of exporters with uninterpreted content, the load of every link is unknown.
-   */
-  private static final double MAX_UNINTERPRETED_SHARE = 0.25;
+  private static final int FIRST_VERSION_WITH_UNKNOWN_LOADS = 6;
 
-  /** Reports a switch if over {@code maxShare} of its records are in {@code column}. */
-  private record RecordCheck(Kind kind, int column, double maxShare) {}
-
-  /** Fragments have no ports, and idle flows may expire late, so a few such records are normal. */
-  private static final List<RecordCheck> RECORD_CHECKS =
-      List.of(
-          new RecordCheck(Kind.IMPOSSIBLE_COUNTERS, ExporterCounts.IMPOSSIBLE_RECORDS, 0),
-          new RecordCheck(
-              Kind.MISSING_FIELDS,
-              ExporterCounts.INCOMPLETE_RECORDS,
-              ExporterModel.MAX_INVALID_SHARE),
-          new RecordCheck(
-              Kind.FLOW_TIMES, ExporterCounts.MISDATED_RECORDS, ExporterModel.MAX_INVALID_SHARE));
-
-  private ExporterTable models = new ExporterTable();
+  private final IndexRange switches;
+  private final ExporterTable models;
   private final UnknownLoads unknownLoads = new UnknownLoads();
 
-  public static ExporterModels readFrom(BinaryReader reader, int version) {
-    ExporterModels exporters = new ExporterModels();
+  // The window of the latest call of measureRacks.
+  private CounterMap statistics = new CounterMap();
+  private long[][] rows;
+  private final Int2ObjectMap<RackTraffic> racks = new Int2ObjectLinkedOpenHashMap<>();
+
+  public ExporterModels(IndexRange switches) {
+    this.switches = switches;
+    models = new ExporterTable(switches);
+    rows = new long[switches.size()][];
+  }
+
+  public static ExporterModels readFrom(Checkpoint checkpoint, IndexRange switches) {
+    return checkpoint
+        .readAnyVersion(SECTION, (reader, version) -> readFrom(reader, version, switches))
+        .orElseGet(() -> new ExporterModels(switches));
+  }
+
+  public static ExporterModels readFrom(BinaryReader reader, int version, IndexRange switches) {
+    ExporterModels exporters = new ExporterModels(switches);
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       exporters.models.put(reader.readVarInt(), new ExporterModel(reader, version));
     }
-    if (version >= 6) {
+    if (version >= FIRST_VERSION_WITH_UNKNOWN_LOADS) {
       exporters.unknownLoads.readEntries(reader);
     }
     return exporters;
   }
 
-  public void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(models.size());
-    models.forEach((device, model) -> model.writeTo(writer.writeVarLong(device)));
-    unknownLoads.writeTo(writer);
+  public void writeTo(Checkpoint checkpoint) {
+    checkpoint.writeSection(
+        SECTION,
+        writer -> {
+          writer.writeVarLong(models.countModels());
+          models.forEach((device, model) -> model.writeTo(writer.writeVarLong(device)));
+          unknownLoads.writeTo(writer);
+        });
   }
 
-  /** Renumbers the switches, and forgets those that {@code mapping} gives a negative index. */
-  public void renumberSwitches(IntUnaryOperator mapping) {
-    ExporterTable previous = models;
-    models = new ExporterTable();
-    previous.forEach(
+  /** Adopts the models that {@code other} has of this object's switches. */
+  public ExporterModels addAll(ExporterModels other) {
+    other.models.forEach(
         (device, model) -> {
-          if (mapping.applyAsInt(device) >= 0) {
-            models.put(mapping.applyAsInt(device), model);
+          if (switches.contains(device)) {
+            models.put(device, model);
           }
         });
-    unknownLoads.renumberSwitches(mapping);
-    // Ports may have other indexes too.
-    models.values().forEach(model -> model.meteredSenders.clearSenders());
+    unknownLoads.addAll(other.unknownLoads, switches::contains);
+    return this;
   }
 
-  /** Unlike {@link #learnWindow}, this also takes incomplete windows. */
-  public void learnUnknownLoads(CounterMap statistics, Topology topology) {
-    unknownLoads.learnWindow(statistics, FabricLayout.of(topology));
+  /**
+   * Moves the models to {@code newSwitches}, without those that {@code mapping} gives a negative
+   * index.
+   */
+  public ExporterModels renumberSwitches(IntUnaryOperator mapping, IndexRange newSwitches) {
+    ExporterModels renumbered = new ExporterModels(newSwitches);
+    models.forEach(
+        (device, model) -> {
+          if (mapping.applyAsInt(device) >= 0) {
+            // Ports may have other indexes too.
+            model.meteredSenders.clearSenders();
+            renumbered.models.put(mapping.applyAsInt(device), model);
+          }
+        });
+    renumbered.unknownLoads.addAll(unknownLoads, _ -> true);
+    renumbered.unknownLoads.renumberSwitches(mapping);
+    return renumbered;
   }
 
-  public void learnWindow(CounterMap statistics, WindowContext context) {
-    long[][] rows = new long[context.topology().getSwitchCount()][];
+  /**
+   * Takes the window's {@code windowStatistics} of these switches, and writes the input of {@link
+   * RackMedians#computeMedians}. It learns nothing, so a later count can replace this one.
+   */
+  public void measureRacks(CounterMap windowStatistics, Topology topology, BinaryWriter writer) {
+    statistics = windowStatistics;
+    rows = new long[switches.size()][];
     statistics.forEachCounter(
         Statistic.EXPORTER,
         (index, count) -> {
-          int device = index / ExporterCounts.COLUMN_COUNT;
-          if (rows[device] == null) {
-            rows[device] = new long[ExporterCounts.COLUMN_COUNT];
+          int row = index / ExporterCounts.COLUMN_COUNT - switches.start();
+          if (rows[row] == null) {
+            rows[row] = new long[ExporterCounts.COLUMN_COUNT];
           }
-          rows[device][index % ExporterCounts.COLUMN_COUNT] = count;
+          rows[row][index % ExporterCounts.COLUMN_COUNT] = count;
         });
+    FabricLayout layout = FabricLayout.of(topology);
+    racks.clear();
+    for (int device = switches.start(); device < switches.end(); device++) {
+      long[] row = rows[device - switches.start()];
+      if (row != null
+          && row[ExporterCounts.OUTBOUND_RECORDS] > 0
+          && layout.getOutboundSpeedGbps(device) > 0) {
+        ExporterModel model = Objects.requireNonNullElseGet(models.get(device), ExporterModel::new);
+        racks.put(device, RackTraffic.measureRack(model, row, device, layout));
+      }
+    }
+    writer.writeList(racks.values(), RackTraffic::writeTo);
+  }
+
+  /** Unlike {@link #learnWindow}, this also takes incomplete windows. */
+  public void learnUnknownLoads(Topology topology) {
+    unknownLoads.learnWindow(statistics, FabricLayout.of(topology));
+  }
+
+  /** Learns the window of {@link #measureRacks}. */
+  public void learnWindow(WindowContext context, Optional<RackMedians> medians) {
     FabricLayout layout = FabricLayout.of(context.topology());
-    for (int device = 0; device < rows.length; device++) {
-      if (rows[device] != null || (layout.isExporting(device) && models.get(device) != null)) {
-        long[] row = Objects.requireNonNullElse(rows[device], ExporterModel.NO_COUNTS);
+    for (int device = switches.start(); device < switches.end(); device++) {
+      long[] counts = rows[device - switches.start()];
+      if (counts != null || (layout.isExporting(device) && models.get(device) != null)) {
+        long[] row = Objects.requireNonNullElse(counts, ExporterModel.NO_COUNTS);
         ExporterModel model = models.getOrCreate(device);
         model.learnWindow(row, context.getEndMs() / 1000);
         model.meteredSenders.learnWindow(
             device, row[ExporterCounts.REDUNDANT_SAMPLES] > 0, statistics, context);
+        RackTraffic rack = racks.get(device);
+        if (rack != null && medians.isPresent()) {
+          IntervalCheck.updateFactor(model, rack, medians.get());
+        }
       } else {
         models.put(device, null);
       }
     }
-    IntervalCheck.updateFactors(models, layout);
   }
 
   /** Returns the corrections by switch index. */
@@ -122,109 +167,8 @@ public final class ExporterModels {
     return corrections;
   }
 
-  /**
-   * Returns whether the latest window was counted with an interval that it showed as overstated.
-   */
-  public boolean hasOverstatedLoad() {
-    return models.values().stream()
-        .anyMatch(
-            model ->
-                model.intervalFactor < 1
-                    && model.counts[ExporterCounts.OUTBOUND_RECORDS] > 0
-                    && model.counts[ExporterCounts.INTERVAL_FACTOR_BITS] == 0);
-  }
-
-  /** Returns the active timeout that is assumed for the fabric as a whole. */
-  public int estimateTimeoutSeconds() {
-    return SliceLatencies.estimateFabricTimeoutSeconds(models);
-  }
-
-  public SliceLatencies estimateSliceLatencies(
-      Topology topology, BitSet constantSequenceSwitches, double coverage) {
-    return new SliceLatencies(topology, models, constantSequenceSwitches, coverage);
-  }
-
-  /** Returns the switches for which the load from their hosts is unknown or inferred. */
-  public BitSet findUnknownLoadSwitches(Topology topology) {
-    BitSet switches = findUnexportedRacks(topology);
-    switches.or(unknownLoads.findExporters());
-    models.forEach(
-        (device, model) -> switches.set(device, switches.get(device) || !model.hasKnownLoad()));
-    return switches;
-  }
-
-  /** Returns the switches whose uplinks and host links can carry another switch's unknown load. */
-  public BitSet findTransitSwitches(Topology topology) {
-    BitSet switches = unknownLoads.findTransitSwitches(topology);
-    if (unknownLoads.findExporters().cardinality() > MAX_UNINTERPRETED_SHARE * models.size()) {
-      switches.set(0, topology.getSwitchCount());
-    }
-    return switches;
-  }
-
-  /** Reports the causes behind {@link #findUnknownLoadSwitches}, and invalid records. */
-  public void addProblems(Topology topology, InputProblem.Collector problems) {
-    unknownLoads.addProblems(topology, problems);
-    BitSet unexportedRacks = findUnexportedRacks(topology);
-    models.forEach(
-        (device, model) -> {
-          if (model.intervalFactor != 1) {
-            problems.addSubject(
-                Kind.SAMPLING_INTERVALS, topology.getDeviceName(device), 1 / model.intervalFactor);
-          }
-          for (RecordCheck check : RECORD_CHECKS) {
-            double share = model.getRecordShare(check.column);
-            if (share > check.maxShare) {
-              problems.addSubject(check.kind, topology.getDeviceName(device), share);
-            }
-          }
-          if (model.getRepeatedShare() > ExporterModel.MAX_INVALID_SHARE) {
-            problems.addSubject(
-                Kind.REPEATED_RECORDS, topology.getDeviceName(device), model.getRepeatedShare());
-          }
-          if (model.endsRecordsAtExport()) {
-            problems.addSubject(Kind.END_TIMES, topology.getDeviceName(device), 0);
-          }
-          if (unexportedRacks.get(device) && model.omitsOutboundFlows()) {
-            problems.addSubject(Kind.OUTBOUND_FLOWS, topology.getDeviceName(device), 0);
-          }
-        });
-  }
-
-  /** Returns the switches whose slices exceed the required active timeout, longest first. */
-  public List<LongTimeout> listLongTimeouts(Topology topology) {
-    List<LongTimeout> timeouts = new ArrayList<>();
-    models.forEach(
-        (device, model) -> {
-          if (model.getOverlongSeconds() > 0) {
-            timeouts.add(
-                new LongTimeout(topology.getDeviceName(device), model.getOverlongSeconds()));
-          }
-        });
-    return timeouts.stream()
-        .sorted(Comparator.comparingInt(timeout -> -timeout.longestRecordSeconds()))
-        .toList();
-  }
-
-  /**
-   * Returns the rack switches that omit their outbound flows, unless upper tiers or the
-   * destinations' switches export those flows.
-   */
-  private BitSet findUnexportedRacks(Topology topology) {
-    FabricLayout layout = FabricLayout.of(topology);
-    BitSet racks = new BitSet();
-    int rackCount = 0;
-    int inboundCount = 0;
-    for (int device = 0; device < topology.getSwitchCount(); device++) {
-      if (topology.getTier(device) == 1) {
-        ExporterModel model = models.get(device);
-        rackCount++;
-        inboundCount += model != null && model.exportsOtherFlows() ? 1 : 0;
-        boolean omitsFlows =
-            model == null ? !layout.isExporting(device) : model.omitsOutboundFlows();
-        racks.set(device, omitsFlows && !layout.hasUpperExporters());
-      }
-    }
-    return inboundCount >= MIN_INBOUND_RACK_SHARE * rackCount ? new BitSet() : racks;
+  /** Writes this range's part of the {@link ExporterReports}. */
+  public void writeReports(BinaryWriter writer) {
+    ExporterReports.writeRegion(models, unknownLoads, writer);
   }
 }

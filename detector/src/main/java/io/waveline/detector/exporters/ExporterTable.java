@@ -1,21 +1,26 @@
 package io.waveline.detector.exporters;
 
-import java.util.ArrayList;
+import io.waveline.detector.partition.IndexRange;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The models by switch index. Most switches have one, so they are kept in an array. */
+/** The models of a range of switches. Most switches have one, so they are kept in an array. */
 final class ExporterTable {
   interface Visitor {
     void visitModel(int device, ExporterModel model);
   }
 
-  private @Nullable ExporterModel[] models = {};
-  private int size;
+  private final int firstDevice;
+  private final @Nullable ExporterModel[] models;
+
+  ExporterTable(IndexRange switches) {
+    firstDevice = switches.start();
+    models = new ExporterModel[switches.size()];
+  }
 
   @Nullable ExporterModel get(int device) {
-    return device < models.length ? models[device] : null;
+    return models[device - firstDevice];
   }
 
   ExporterModel getOrCreate(int device) {
@@ -29,30 +34,20 @@ final class ExporterTable {
 
   /** A null {@code model} removes the entry, which a visitor may do. */
   void put(int device, @Nullable ExporterModel model) {
-    if (device >= models.length) {
-      models = Arrays.copyOf(models, Math.max(device + 1, 2 * models.length));
-    }
-    size += (model == null ? 0 : 1) - (models[device] == null ? 0 : 1);
-    models[device] = model;
+    models[device - firstDevice] = model;
   }
 
-  int size() {
-    return size;
+  long countModels() {
+    return Arrays.stream(models).filter(Objects::nonNull).count();
   }
 
   /** Visits the models in ascending order of switch. */
   void forEach(Visitor visitor) {
-    for (int device = 0; device < models.length; device++) {
-      ExporterModel model = models[device];
+    for (int index = 0; index < models.length; index++) {
+      ExporterModel model = models[index];
       if (model != null) {
-        visitor.visitModel(device, model);
+        visitor.visitModel(firstDevice + index, model);
       }
     }
-  }
-
-  List<ExporterModel> values() {
-    List<ExporterModel> values = new ArrayList<>(size);
-    forEach((_, model) -> values.add(model));
-    return values;
   }
 }

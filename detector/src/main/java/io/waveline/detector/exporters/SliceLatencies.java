@@ -33,6 +33,7 @@ public final class SliceLatencies {
   private static final double MAX_MISS_PROBABILITY = 0.02;
 
   private final Topology topology;
+  private final ExporterReports reports;
 
   private final int fabricLatencyMs;
 
@@ -46,24 +47,34 @@ public final class SliceLatencies {
   private final int downwardLatencyMs;
 
   SliceLatencies(
-      Topology topology, ExporterTable models, BitSet constantSequenceSwitches, double coverage) {
+      Topology topology,
+      ExporterReports reports,
+      BitSet constantSequenceSwitches,
+      double coverage) {
     this.topology = topology;
-    int fabricTimeoutSeconds = estimateFabricTimeoutSeconds(models);
-    IntArrayList delaysMs = new IntArrayList();
-    models.values().forEach(model -> delaysMs.add(estimateDelayMs(model)));
+    this.reports = reports;
+    int fabricTimeoutSeconds = reports.getTimeoutSeconds();
     int fabricDelayMs =
-        (int) (DELAY_FACTOR * delaysMs.intStream().average().orElse(PRIOR_DELAY_MS));
+        (int)
+            (DELAY_FACTOR
+                * reports
+                    .listExporters()
+                    .map(reports::getDelayMs)
+                    .average()
+                    .orElse(PRIOR_DELAY_MS));
     fabricLatencyMs = 1000 * fabricTimeoutSeconds + fabricDelayMs;
 
     subtreeLatenciesMs = new int[topology.getSwitchCount()];
-    models.forEach(
-        (device, model) ->
-            subtreeLatenciesMs[device] =
-                1000 * Math.max(fabricTimeoutSeconds, model.estimateTimeoutSeconds())
-                    + Math.max(fabricDelayMs, estimateDelayMs(model)));
+    reports
+        .listExporters()
+        .forEach(
+            device ->
+                subtreeLatenciesMs[device] =
+                    1000 * Math.max(fabricTimeoutSeconds, reports.getTimeoutSeconds(device))
+                        + Math.max(fabricDelayMs, reports.getDelayMs(device)));
     // The other exporters' loss rate stands for theirs, unless they are the majority.
     int remoteSliceCount =
-        2 * constantSequenceSwitches.cardinality() > models.size()
+        2 * constantSequenceSwitches.cardinality() > reports.getExporterCount()
             ? UNRELIABLE_SLICE_COUNT
             : countSlices(1 - coverage);
     maxSubtreeLatenciesMs = subtreeLatenciesMs.clone();
@@ -104,6 +115,11 @@ public final class SliceLatencies {
     return secondSlowestMs;
   }
 
+  /** Returns the active timeout of the switch {@code device}, or 0 if no record has shown it. */
+  public int getMeasuredTimeoutSeconds(int device) {
+    return reports.getMeasuredTimeoutSeconds(device);
+  }
+
   /** Returns the time after which a long flow on {@code link} has been exported. */
   public long getLatencyMs(int link) {
     return Math.max(fabricLatencyMs, subtreeLatenciesMs[getFirstSwitch(2 * link)]);
@@ -125,24 +141,24 @@ public final class SliceLatencies {
         : topology.getSourceDevice(directedLink);
   }
 
-  /** Returns the upper quartile of the exporters' active timeouts. */
-  static int estimateFabricTimeoutSeconds(ExporterTable models) {
+  /** Returns the upper quartile of the exporters' active timeouts, of which 0 is unknown. */
+  static int estimateFabricTimeoutSeconds(int[] timeoutsSeconds) {
     IntArrayList timeouts = new IntArrayList();
     int longCount = 0;
-    for (ExporterModel model : models.values()) {
-      int seconds = model.estimateTimeoutSeconds();
+    for (int seconds : timeoutsSeconds) {
       longCount += seconds > REQUIRED_TIMEOUT_SECONDS ? 1 : 0;
       if (seconds > 0) {
         timeouts.add(seconds);
       }
     }
-    return longCount >= Math.max(MIN_LONG_TIMEOUT_COUNT, MIN_LONG_TIMEOUT_SHARE * models.size())
-            || 2 * longCount > models.size()
+    int exporterCount = timeoutsSeconds.length;
+    return longCount >= Math.max(MIN_LONG_TIMEOUT_COUNT, MIN_LONG_TIMEOUT_SHARE * exporterCount)
+            || 2 * longCount > exporterCount
         ? findUpperQuartile(timeouts)
         : REQUIRED_TIMEOUT_SECONDS;
   }
 
-  private static int estimateDelayMs(ExporterModel model) {
+  static int estimateDelayMs(ExporterModel model) {
     return (int)
         ((model.sums[ExporterCounts.EXPORT_DELAY_MS] + PRIOR_DELAY_MS)
             / (model.sums[ExporterCounts.LONG_RECORDS] + 1));

@@ -12,6 +12,7 @@ import io.waveline.window.verdict.InputProblem.Kind;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 
@@ -79,6 +80,15 @@ final class UnknownLoads {
         problems.addSubject(kind, topology.getDeviceName(UnknownLoad.getDevice(index)), 0);
       }
     }
+  }
+
+  void addAll(UnknownLoads other, IntPredicate isSwitchIncluded) {
+    other.remainingWindows.forEach(
+        (index, count) -> {
+          if (isSwitchIncluded.test(UnknownLoad.getDevice(index))) {
+            remainingWindows.put(index, count);
+          }
+        });
   }
 
   void renumberSwitches(IntUnaryOperator mapping) {

@@ -71,7 +71,7 @@ public record ExporterCorrection(
     return corrections;
   }
 
-  static void writeMap(BinaryWriter writer, Int2ObjectMap<ExporterCorrection> corrections) {
+  public static void writeMap(BinaryWriter writer, Int2ObjectMap<ExporterCorrection> corrections) {
     writer.writeList(
         corrections.int2ObjectEntrySet(),
         (entry, _) ->
@@ -83,7 +83,7 @@ public record ExporterCorrection(
                 .writeBytes(entry.getValue().meteredSenders.toByteArray()));
   }
 
-  static Int2ObjectMap<ExporterCorrection> readMap(BinaryReader reader) {
+  public static Int2ObjectMap<ExporterCorrection> readMap(BinaryReader reader) {
     Int2ObjectMap<ExporterCorrection> corrections = createMap();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       corrections.put(

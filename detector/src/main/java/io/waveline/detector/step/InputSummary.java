@@ -5,6 +5,8 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.coverage.RemoteRecords;
 import io.waveline.coverage.StreamTally;
+import io.waveline.detector.partition.PartitionLayout;
+import io.waveline.fabric.Topology;
 import io.waveline.window.Parallelism;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,6 +75,20 @@ record InputSummary(
         SflowHistory.readFrom(reader, _ -> true),
         RejectedMessages.readFrom(reader),
         RemoteRecords.readFrom(reader));
+  }
+
+  /** Writes a summary for the localizer, and the input of each {@link ExporterPartition}. */
+  void writeParts(
+      Topology topology,
+      PartitionLayout layout,
+      BinaryWriter localizerPart,
+      List<BinaryWriter> exporterParts) {
+    new InputSummary(messageDigest, encodedTallies, new SflowHistory(), rejected, remoteRecords)
+        .writeTo(localizerPart);
+    List<SflowHistory> agents = changedAgents.splitByPartition(topology, layout);
+    for (int index = 0; index < exporterParts.size(); index++) {
+      agents.get(index).writeTo(exporterParts.get(index));
+    }
   }
 
   void writeTo(BinaryWriter writer) {

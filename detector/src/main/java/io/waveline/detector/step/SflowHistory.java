@@ -4,23 +4,28 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.coverage.CoverageEstimator;
 import io.waveline.coverage.StreamKey;
+import io.waveline.detector.partition.PartitionLayout;
+import io.waveline.fabric.Topology;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded {@link AgentLeases} and {@link SampleSequences} of sFlow sub-agents. sFlow has no
  * export time, so two relays may assign one datagram to different windows; only the first of these
- * counts it. The worker that has an agent's datagrams advances its leases, and the localizer only
- * stores them.
+ * counts it. The worker that has an agent's datagrams advances its leases, and the exporter
+ * partition only stores them.
  */
 final class SflowHistory {
-  private static final Section SECTION = new Section("sflow_history", 6);
+  static final Section SECTION = new Section("sflow_history", 6);
 
   private static final int FIRST_VERSION_WITH_SAMPLES = 5;
 
@@ -46,30 +51,93 @@ final class SflowHistory {
 
   private final NavigableMap<StreamKey, Entry> agents = new TreeMap<>();
 
-  /** The number of agents, with those that {@link #readFrom} left out. */
-  private int agentCount;
+  /** Of the whole fabric, if {@link #setUsage} has been called. */
+  private Usage usage = Usage.NONE;
 
-  /** How many of those share {@link #EXTRA_HASH_BUDGET}. */
-  private int extraAgentCount;
+  /**
+   * What some agents use of the budgets that all agents share.
+   *
+   * @param extraAgentCount how many of them share {@link #EXTRA_HASH_BUDGET}
+   * @param agedAgentCount how many of them retain hashes by their age
+   * @param agedHashCount the number of those hashes
+   */
+  record Usage(int agentCount, int extraAgentCount, int agedAgentCount, long agedHashCount) {
+    static final Usage NONE = new Usage(0, 0, 0, 0);
 
-  /** How many of them retain hashes by their age, and the number of those hashes. */
-  private int agedAgentCount;
+    Usage add(Usage other) {
+      return new Usage(
+          agentCount + other.agentCount,
+          extraAgentCount + other.extraAgentCount,
+          agedAgentCount + other.agedAgentCount,
+          agedHashCount + other.agedHashCount);
+    }
 
-  private long agedHashCount;
+    void writeTo(BinaryWriter writer) {
+      writer.writeVarLong(agentCount).writeVarLong(extraAgentCount);
+      writer.writeVarLong(agedAgentCount).writeVarLong(agedHashCount);
+    }
+
+    static Usage readFrom(BinaryReader reader) {
+      return new Usage(
+          reader.readVarInt(), reader.readVarInt(), reader.readVarInt(), reader.readVarLong());
+    }
+  }
+
+  /** Reads the checkpoint of an exporter partition. */
+  static SflowHistory readCheckpoint(Checkpoint checkpoint) {
+    return readSection(checkpoint).orElseGet(SflowHistory::new);
+  }
 
   /** {@code coverage} supplies the counted numbers if {@code checkpoint} predates this section. */
   static SflowHistory readCheckpoint(Checkpoint checkpoint, CoverageEstimator coverage) {
+    return readSection(checkpoint)
+        .orElseGet(
+            () ->
+                SflowMigration.convertSequences(
+                    coverage.getCountedSequences(), checkpoint.getEndMs()));
+  }
+
+  private static Optional<SflowHistory> readSection(Checkpoint checkpoint) {
     long endMs = checkpoint.getEndMs();
-    return checkpoint
-        .readAnyVersion(
-            SECTION,
-            (reader, version) ->
-                version > SflowMigration.FIRST_VERSION_WITH_LEASES
-                    ? readFrom(reader, version, _ -> true)
-                    : version == SflowMigration.FIRST_VERSION_WITH_LEASES
-                        ? SflowMigration.readLeases(reader)
-                        : SflowMigration.readEpochs(reader, endMs))
-        .orElseGet(() -> SflowMigration.convertSequences(coverage.getCountedSequences(), endMs));
+    return checkpoint.readAnyVersion(
+        SECTION,
+        (reader, version) ->
+            version > SflowMigration.FIRST_VERSION_WITH_LEASES
+                ? readFrom(reader, version, _ -> true)
+                : version == SflowMigration.FIRST_VERSION_WITH_LEASES
+                    ? SflowMigration.readLeases(reader)
+                    : SflowMigration.readEpochs(reader, endMs));
+  }
+
+  /**
+   * Reads the histories of all partitions, and retains the agents that {@code isNeeded} accepts.
+   */
+  static SflowHistory readQuery(BinaryReader reader, Predicate<StreamKey> isNeeded) {
+    Usage fabricUsage = Usage.readFrom(reader);
+    SflowHistory history = new SflowHistory();
+    reader.readList(_ -> readFrom(reader, isNeeded)).forEach(history::putAll);
+    history.setUsage(fabricUsage);
+    return history;
+  }
+
+  Usage getUsage() {
+    return usage;
+  }
+
+  void setUsage(Usage fabricUsage) {
+    usage = fabricUsage;
+  }
+
+  /** Returns the agents of each exporter partition. */
+  List<SflowHistory> splitByPartition(Topology topology, PartitionLayout layout) {
+    List<SflowHistory> parts =
+        Stream.generate(SflowHistory::new).limit(layout.getExporterPartitionCount()).toList();
+    agents.forEach(
+        (key, entry) ->
+            parts
+                .get(layout.findExporterPartition(topology.findSwitch(key.exporter())))
+                .putEntry(key, entry));
+    return parts;
   }
 
   /** Retains only the agents that {@code isNeeded} accepts. */
@@ -141,17 +209,18 @@ final class SflowHistory {
   /** An agent gets an equal share, or what it has and an equal share of the unused budget. */
   private int getAgedLimit(StreamKey key) {
     Entry entry = agents.get(key);
-    long shareCount = agedAgentCount + 1L;
+    long shareCount = usage.agedAgentCount + 1L;
     long grownCount =
-        (entry == null ? 0 : entry.agedCount) + (AGED_HASH_BUDGET - agedHashCount) / shareCount;
+        (entry == null ? 0 : entry.agedCount)
+            + (AGED_HASH_BUDGET - usage.agedHashCount) / shareCount;
     return Math.clamp(Math.max(AGED_HASH_BUDGET / shareCount, grownCount), 0, MAX_AGED_COUNT);
   }
 
   /** Returns how many hashes of recent datagrams {@code agent} may retain. */
   int getRecentCount(AgentLeases agent) {
-    int extraCount = agent.needsMoreHashes() ? EXTRA_HASH_BUDGET / (extraAgentCount + 1) : 0;
+    int extraCount = agent.needsMoreHashes() ? EXTRA_HASH_BUDGET / (usage.extraAgentCount + 1) : 0;
     return Math.clamp(
-        Math.max(extraCount, RECENT_HASH_BUDGET / Math.max(1, agentCount)),
+        Math.max(extraCount, RECENT_HASH_BUDGET / Math.max(1, usage.agentCount)),
         MIN_RECENT_COUNT,
         MAX_RECENT_COUNT);
   }
@@ -167,17 +236,20 @@ final class SflowHistory {
 
   private void countEntry(@Nullable Entry entry, int sign) {
     if (entry != null) {
-      agentCount += sign;
-      extraAgentCount += entry.needsMoreHashes ? sign : 0;
-      agedAgentCount += entry.agedCount > 0 ? sign : 0;
-      agedHashCount += (long) sign * entry.agedCount;
+      usage =
+          usage.add(
+              new Usage(
+                  sign,
+                  entry.needsMoreHashes ? sign : 0,
+                  entry.agedCount > 0 ? sign : 0,
+                  (long) sign * entry.agedCount));
     }
   }
 
   /** Applies a window's changes, and removes the longest silent agents beyond the limit. */
-  void addWindow(SflowHistory changes) {
+  void addWindow(SflowHistory changes, long endMs) {
     putAll(changes);
-    releaseSilentHashes(changes.agents.values().stream().mapToLong(Entry::endMs).max().orElse(0));
+    releaseSilentHashes(endMs);
     if (agents.size() > MAX_AGENT_COUNT) {
       agents.entrySet().stream()
           .sorted(Comparator.comparingLong(entry -> entry.getValue().endMs))
@@ -190,7 +262,7 @@ final class SflowHistory {
 
   /** No worker limits an agent without datagrams, so its hashes expire here. */
   private void releaseSilentHashes(long nowMs) {
-    if (agedAgentCount > 0) {
+    if (usage.agedAgentCount > 0) {
       agents.entrySet().stream()
           .filter(
               entry ->

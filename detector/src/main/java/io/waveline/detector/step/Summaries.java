@@ -3,8 +3,14 @@ package io.waveline.detector.step;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.DetectorSummaries;
+import io.waveline.detector.partition.PartitionLayout;
+import io.waveline.detector.partition.PartitionMessages;
+import io.waveline.detector.partition.SummaryParts;
+import io.waveline.fabric.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +35,33 @@ public final class Summaries {
     }
     DetectorSummaries.merge(readers, writer);
     return writer.toByteArray();
+  }
+
+  /** Divides an answer or a merged answer by destination. The localizer's part can be merged. */
+  public static SummaryParts split(byte[] summary, Topology topology, PartitionLayout layout) {
+    BinaryReader reader = new BinaryReader(summary);
+    InputSummary input = readInput(List.of(reader));
+    BinaryWriter localizerPart = new BinaryWriter().writeBoolean(input != null);
+    List<BinaryWriter> exporterParts =
+        Stream.generate(() -> new BinaryWriter().writeBoolean(input != null))
+            .limit(layout.getExporterPartitionCount())
+            .toList();
+    if (input != null) {
+      input.writeParts(topology, layout, localizerPart, exporterParts);
+    }
+    PartitionMessages parts = DetectorSummaries.split(reader, topology, layout, localizerPart);
+    return new SummaryParts(
+        localizerPart.toByteArray(),
+        new PartitionMessages(
+            parts.links(),
+            IntStream.range(0, parts.exporters().size())
+                .mapToObj(
+                    index ->
+                        exporterParts
+                            .get(index)
+                            .writeRaw(parts.exporters().get(index))
+                            .toByteArray())
+                .toList()));
   }
 
   /** Advances to the detector's summaries, and returns the merged input summary if there is one. */

@@ -110,7 +110,7 @@ public final class WindowWorker {
       MessageList sflowMessages = new MessageList();
       deduplicator
           .createSummary(
-              SflowHistory.readFrom(reader, deduplicator::hasDomain),
+              SflowHistory.readQuery(reader, deduplicator::hasDomain),
               reader.readLong(),
               sflowMessages)
           .writeTo(writer);

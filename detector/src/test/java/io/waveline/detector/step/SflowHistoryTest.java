@@ -28,6 +28,7 @@ class SflowHistoryTest {
 
   private SflowHistory history = new SflowHistory();
   private SflowHistory changes = new SflowHistory();
+  private long windowEndMs;
   private int window;
   private long refusedCount;
 
@@ -133,12 +134,13 @@ class SflowHistoryTest {
     StreamKey key = new StreamKey(IpAddress.ofIpv4(address), 4, 0, 0);
     AgentLeases agent = history.decodeAgent(key);
     refusedCount += Arrays.stream(agent.admitWindow(datagrams)).filter(Novelty::isRefused).count();
-    history.putLimitedAgent(key, agent, START_MS + WINDOW_MS * (window + 1L), changes);
+    windowEndMs = START_MS + WINDOW_MS * (window + 1L);
+    history.putLimitedAgent(key, agent, windowEndMs, changes);
   }
 
   /** Returns the length of the encoded history. */
   private int finishWindow() {
-    history.addWindow(changes);
+    history.addWindow(changes, windowEndMs);
     changes = new SflowHistory();
     window++;
     BinaryWriter writer = new BinaryWriter();

@@ -3,6 +3,7 @@ package io.waveline.window.checkpoint;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +14,12 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
-/** A checkpoint: the end of its window, and named sections with versions of their own. */
+/**
+ * A checkpoint: the end of its window, and named sections with versions of their own. It can also
+ * contain the checkpoints of partitions, each as one section.
+ */
 public final class Checkpoint {
   private static final int FORMAT_VERSION = 3;
 
@@ -24,6 +29,22 @@ public final class Checkpoint {
   /** Without these, silent exporters are forgotten and copies of earlier datagrams count again. */
   private static final Set<String> EXPORTER_SECTION_NAMES =
       Set.of("streams", "exporter_activity", "rack_traffic", "sflow_history");
+
+  /** The kinds of partition checkpoints. */
+  public enum PartKind {
+    EXPORTERS("exporters/"),
+    POD("pod/");
+
+    private final String namePrefix;
+
+    PartKind(String namePrefix) {
+      this.namePrefix = namePrefix;
+    }
+
+    private Section getSection(int index) {
+      return new Section(namePrefix + index, 1);
+    }
+  }
 
   private final long endMs;
 
@@ -38,8 +59,12 @@ public final class Checkpoint {
   }
 
   public static Checkpoint decode(byte[] encoded) {
-    BinaryReader reader = new BinaryReader(encoded);
-    if (encoded[0] == UnsectionedCheckpoint.FORMAT_VERSION) {
+    return decode(new BinaryReader(encoded));
+  }
+
+  private static Checkpoint decode(BinaryReader reader) {
+    byte[] encoded = reader.getBuffer();
+    if (encoded[reader.getPosition()] == UnsectionedCheckpoint.FORMAT_VERSION) {
       return UnsectionedCheckpoint.splitSections(reader);
     }
     Checkpoint checkpoint =
@@ -86,9 +111,44 @@ public final class Checkpoint {
 
   /** Like {@link #copyOpenAlarms}, but also keeps the state of the exporters. */
   public Checkpoint copyWithoutDetector(long newEndMs) {
+    Checkpoint copy =
+        copySections(
+            newEndMs,
+            name -> FEED_SECTION_NAMES.contains(name) || EXPORTER_SECTION_NAMES.contains(name));
+    copy.putParts(
+        PartKind.EXPORTERS,
+        readParts(PartKind.EXPORTERS).stream()
+            .map(part -> part.copyWithoutDetector(newEndMs).encode())
+            .toList());
+    return copy;
+  }
+
+  /** Returns a copy with only the localizer's sections. */
+  public Checkpoint copyWithoutParts() {
     return copySections(
-        newEndMs,
-        name -> FEED_SECTION_NAMES.contains(name) || EXPORTER_SECTION_NAMES.contains(name));
+        endMs,
+        name ->
+            Arrays.stream(PartKind.values()).noneMatch(kind -> name.startsWith(kind.namePrefix)));
+  }
+
+  /** Returns the checkpoints of {@link #putParts}, in their order. */
+  public List<Checkpoint> readParts(PartKind kind) {
+    return IntStream.iterate(
+            0, index -> contents.containsKey(kind.getSection(index)), index -> index + 1)
+        .mapToObj(index -> readSection(kind.getSection(index), Checkpoint::decode).orElseThrow())
+        .toList();
+  }
+
+  public void putParts(PartKind kind, List<byte[]> encodedParts) {
+    for (int index = 0; index < encodedParts.size(); index++) {
+      byte[] part = encodedParts.get(index);
+      putSlice(kind.getSection(index), part, 0, part.length);
+    }
+  }
+
+  /** Removes every version of {@code section}. */
+  public void removeSection(Section section) {
+    contents.keySet().removeIf(stored -> stored.name().equals(section.name()));
   }
 
   private Checkpoint copySections(long newEndMs, Predicate<String> isNameCopied) {

@@ -1,0 +1,2 @@
+/** The partitions that own the state of links. */
+package io.waveline.detector.links;

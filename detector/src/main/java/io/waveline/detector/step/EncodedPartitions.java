@@ -1,0 +1,31 @@
+package io.waveline.detector.step;
+
+import io.waveline.common.ContentHash;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Checkpoint.PartKind;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The encoded checkpoints of all partitions after a window, in partition order. */
+public record EncodedPartitions(List<Part> exporters, List<Part> pods) {
+  /** The checkpoint of one exporter partition or pod. */
+  @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
+  public record Part(byte[] bytes, ContentHash hash) {
+    static Part encode(Checkpoint checkpoint) {
+      byte[] bytes = checkpoint.encode();
+      return new Part(bytes, ContentHash.of(bytes));
+    }
+  }
+
+  public List<ContentHash> listHashes() {
+    return Stream.concat(exporters.stream(), pods.stream()).map(Part::hash).toList();
+  }
+
+  /** Returns one encoded checkpoint with these parts and the sections of {@code localizer}. */
+  public byte[] encodeWith(Checkpoint localizer) {
+    Checkpoint combined = localizer.copyWithoutParts();
+    combined.putParts(PartKind.EXPORTERS, exporters.stream().map(Part::bytes).toList());
+    combined.putParts(PartKind.POD, pods.stream().map(Part::bytes).toList());
+    return combined.encode();
+  }
+}

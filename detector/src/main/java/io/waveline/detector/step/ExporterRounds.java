@@ -1,0 +1,106 @@
+package io.waveline.detector.step;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.coverage.WindowCoverage;
+import io.waveline.detector.exporters.ExporterReports;
+import io.waveline.detector.exporters.ExporterView;
+import io.waveline.detector.exporters.RackMedians;
+import io.waveline.detector.partition.PartitionLayout;
+import io.waveline.detector.partition.PartitionMessages;
+import io.waveline.detector.partition.Stage;
+import io.waveline.detector.rounds.ExporterCorrection;
+import io.waveline.window.WindowContext;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The localizer's side of the rounds with the {@link ExporterPartition}s of one window. It keeps
+ * nothing for the next window.
+ */
+final class ExporterRounds implements ExporterView {
+  private final int partitionCount;
+  private final Int2ObjectMap<ExporterCorrection> corrections = ExporterCorrection.createMap();
+
+  /** Each partition's encoded {@link SflowHistory}, which only the workers decode. */
+  private final List<BinaryReader> sflowHistories = new ArrayList<>();
+
+  private SflowHistory.Usage sflowUsage = SflowHistory.Usage.NONE;
+  private boolean isCounted;
+  private Optional<RackMedians> medians = Optional.empty();
+  private @Nullable WindowCoverage coverage;
+  private @Nullable ExporterReports reports;
+
+  ExporterRounds(PartitionLayout layout) {
+    partitionCount = layout.getExporterPartitionCount();
+  }
+
+  /** Returns one request for each partition, or none if they take no part in {@code stage}. */
+  List<byte[]> createRequests(Stage stage) {
+    BinaryWriter request = new BinaryWriter();
+    switch (stage) {
+      case PREPARE -> {}
+      case COUNT -> sflowUsage.writeTo(request.writeBoolean(!isCounted));
+      case FILTER -> {
+        request.writeBoolean(getCoverage().isComplete() && getCoverage().recordCount() > 0);
+        request.writeBoolean(medians.isPresent());
+        medians.ifPresent(present -> present.writeTo(request));
+      }
+      case COVERAGE, EVIDENCE, FETCH -> {
+        return List.of();
+      }
+    }
+    return PartitionMessages.repeatRequest(partitionCount, request.toByteArray());
+  }
+
+  void acceptReplies(Stage stage, List<byte[]> replies, WindowContext context) {
+    List<BinaryReader> readers = replies.stream().map(BinaryReader::new).toList();
+    switch (stage) {
+      case PREPARE -> readers.forEach(this::readModel);
+      case COUNT -> {
+        isCounted = true;
+        medians = RackMedians.computeMedians(readers);
+      }
+      case FILTER -> reports = new ExporterReports(context.topology(), readers);
+      case COVERAGE, EVIDENCE, FETCH -> {}
+    }
+  }
+
+  private void readModel(BinaryReader reply) {
+    corrections.putAll(ExporterCorrection.readMap(reply));
+    sflowUsage = sflowUsage.add(SflowHistory.Usage.readFrom(reply));
+    sflowHistories.add(reply);
+  }
+
+  /** Writes the input of {@link SflowHistory#readQuery}. */
+  void writeSflowHistories(BinaryWriter query) {
+    sflowUsage.writeTo(query);
+    query.writeList(
+        sflowHistories,
+        (history, _) ->
+            query.writeRaw(history.getBuffer(), history.getPosition(), history.getRemaining()));
+  }
+
+  void setCoverage(WindowCoverage windowCoverage) {
+    coverage = windowCoverage;
+  }
+
+  @Override
+  public Int2ObjectMap<ExporterCorrection> getCorrections() {
+    return corrections;
+  }
+
+  @Override
+  public WindowCoverage getCoverage() {
+    return Objects.requireNonNull(coverage, "the stage COVERAGE has not ended");
+  }
+
+  @Override
+  public ExporterReports getReports() {
+    return Objects.requireNonNull(reports, "the stage FILTER has not ended");
+  }
+}
