@@ -31,7 +31,12 @@ class LocalizerWatchdogTest {
   @Test
   void expiresAfterALastingSlowdownButNotAfterWarmUpOrPauses() {
     watchdog.recordPreparation(0, 900);
-    for (long durationMs : new long[] {900, 700, 600, 150, 2_000, 900, 150, 600, 600}) {
+    for (long durationMs : new long[] {900, 700, 600}) {
+      watchdog.recordPreparation(CHECKPOINT_BYTES, durationMs);
+      runFor(Windows.LENGTH_MS, Activity.IDLE, 1);
+      assertThat(watchdog.isExpired()).isFalse();
+    }
+    for (long durationMs : new long[] {150, 2_000, 900, 150, 600, 600}) {
       runWindow(durationMs);
       assertThat(watchdog.isExpired()).isFalse();
     }
