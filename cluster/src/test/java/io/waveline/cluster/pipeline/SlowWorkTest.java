@@ -81,12 +81,12 @@ class SlowWorkTest {
     assertThat(durationMs).isLessThanOrEqualTo(29_500);
   }
 
+  /** A plain timeout of 20 s, with a check of the preparation's time, takes at least this long. */
   @ParameterizedTest
-  @CsvSource({"3, 5, 1500, 40000", "16, 5, 1500, 20000", "7, 3, 4000, 40000"})
+  @CsvSource({"3, 5, 1500, 40000", "16, 5, 1500, 32500", "7, 3, 4000, 43500"})
   void throttledLocalizerIsReplaced(int nodeCount, int slowdown, long costMs, long limitMs) {
-    startCluster(nodeCount);
+    startCluster(nodeCount, costMs);
     int slowId = cluster.getLocalizerId();
-    cluster.failingSteps.setLocalizerCostsMs(_ -> costMs);
     runUntil(() -> isCommitted(6));
     throttleMachine(slowId, slowdown);
 
@@ -104,9 +104,14 @@ class SlowWorkTest {
         .isLessThanOrEqualTo(30_000);
   }
 
-  /** Returns just before window 3 is due. */
   private void startCluster(int nodeCount) {
+    startCluster(nodeCount, /* localizerCostMs= */ 0);
+  }
+
+  /** Returns just before window 3 is due. */
+  private void startCluster(int nodeCount, long localizerCostMs) {
     cluster = new PipelineCluster(nodeCount);
+    cluster.failingSteps.setLocalizerCostsMs(_ -> localizerCostMs);
     for (int id : cluster.listRunningIds()) {
       cluster.getMachine(id).setComputeThreadCount(4);
       throttleMachine(id, 1);
@@ -115,7 +120,7 @@ class SlowWorkTest {
     state = cluster.getAnalyzer(cluster.getLeaderId()).getState();
     startTimeMs = cluster.simulation.getNowMs();
     runUntil(() -> cluster.simulation.getNowMs() >= startTimeMs + 3 * Windows.LENGTH_MS);
-    assertThat(isCommitted(2)).isTrue();
+    assertThat(isCommitted(1)).isTrue();
   }
 
   private void throttleMachine(int id, int slowdown) {

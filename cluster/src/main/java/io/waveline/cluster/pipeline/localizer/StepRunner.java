@@ -45,6 +45,11 @@ final class StepRunner {
   /** Fewer participants' counts arrive in less time than encoding them twice takes. */
   private static final int MIN_PARTIAL_COUNT_PARTICIPANTS = 5;
 
+  /** The names of the rounds' stages, and of the computations that prepare the next round. */
+  private static final List<String> ROUND_NAMES = List.of("counts", "evidence");
+
+  private static final List<String> COMPUTATION_NAMES = List.of("candidates");
+
   private final NodeServices services;
   private final TreeNode root;
   private final long attempt;
@@ -77,6 +82,8 @@ final class StepRunner {
 
   private int roundCount;
 
+  private long preparationMs;
+  private long previousStepEndMs = Long.MIN_VALUE;
   private boolean stepRunning;
   private boolean awaitingSummary;
 
@@ -214,9 +221,9 @@ final class StepRunner {
                           services.loop().getComputeThreadCount()))
                   .setHistoryId(historyId),
           step -> {
+            preparationMs = services.loop().getMonotonicMs() - startedMs;
             if (isDedicated) {
-              watchdog.recordPreparation(
-                  checkpoint.length, services.loop().getMonotonicMs() - startedMs);
+              watchdog.recordPreparation(checkpoint.length, preparationMs);
             }
             // The first query of a frozen window carries the model itself.
             if (queue.isEmpty()) {
@@ -286,6 +293,7 @@ final class StepRunner {
     stepRunning = true;
     WindowCommit window = queue.remove();
 
+    window.getTimer().startStep(previousStepEndMs, preparationMs);
     roundCount = 0;
     runRound(window, step);
     loadNextContext(window.getStartMs() + Windows.LENGTH_MS);
@@ -300,9 +308,13 @@ final class StepRunner {
       acceptSummaries(window, step, List.of());
       return;
     }
+    if (roundCount > 0) {
+      window
+          .getTimer()
+          .finishStage(getStageName(COMPUTATION_NAMES, "computation"), step.getQuery().length);
+    }
     awaitingSummary = true;
 
-    window.logProgress("query", step.getQuery().length);
     TreeRequest query =
         new TreeRequest(TreeRequest.Type.QUERY, attempt, window.getStartMs(), step.getQuery());
     Consumer<List<byte[]>> onSummaries = summaries -> acceptSummaries(window, step, summaries);
@@ -331,7 +343,13 @@ final class StepRunner {
       requestPartialCounts(queue.getFirst().getStartMs());
     }
 
-    window.logProgress("summary", summaries.stream().mapToLong(summary -> summary.length).sum());
+    if (roundCount > 0) {
+      window
+          .getTimer()
+          .finishRound(
+              getStageName(ROUND_NAMES, "round"),
+              summaries.stream().mapToLong(summary -> summary.length).sum());
+    }
     long endMs = window.getStartMs() + Windows.LENGTH_MS;
     List<DrainQuery> drains = services.state().getDrains().listQueries(endMs);
     WindowMaintenance scheduled = services.state().getDrains().selectScheduledMaintenance(endMs);
@@ -365,7 +383,14 @@ final class StepRunner {
       handOverCheckpoint(window);
     }
 
-    window.logProgress("result", result.checkpoint().length);
+    previousStepEndMs = services.loop().getMonotonicMs();
+    window.getTimer().finishStage("conclusion", result.checkpoint().length);
+    window.getTimer().finishStep();
+    if (roundCount > 0) {
+      root.executeRequest(
+          TreeRequest.withoutQuery(TreeRequest.Type.TIMINGS, attempt, window.getStartMs()),
+          window.getTimer().expectOwnerTimings());
+    }
     InputCheckpoint next = nextInput;
     // In a backlog the next step starts first, so that one core compresses while the owners work.
     setNextCheckpoint(result.checkpoint());
@@ -377,6 +402,12 @@ final class StepRunner {
           window.setOutput(output);
           next.setContent(output.checkpoint());
         });
+  }
+
+  private String getStageName(List<String> names, String defaultPrefix) {
+    return roundCount <= names.size()
+        ? names.get(roundCount - 1)
+        : defaultPrefix + "_" + roundCount;
   }
 
   private boolean isSkipped(long startMs) {

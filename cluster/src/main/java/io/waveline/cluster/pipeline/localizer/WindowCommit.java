@@ -140,11 +140,6 @@ final class WindowCommit {
             || verdictAndManifestUpload.failing);
   }
 
-  void logProgress(String stage, long byteCount) {
-    LOG.debug(
-        "window {}: {} ({} bytes) {} ms after freezing", startMs, stage, byteCount, getAgeMs());
-  }
-
   WindowTimer getTimer() {
     return timer;
   }

@@ -26,6 +26,7 @@ final class WindowTimer {
 
   private final NodeServices services;
   private final WindowTiming.Builder timing;
+  private final long frozenAtMs;
 
   /** For each round of the step, the index of its stage. */
   private final List<Integer> roundStageIndexes = new ArrayList<>();
@@ -39,9 +40,10 @@ final class WindowTimer {
   private boolean awaitsOwners;
   private boolean isCommitted;
 
-  /** {@code watermarkTimeMs} is the monotonic time at which the first stage begins. */
+  /** Called at the freeze. The first stage began at the monotonic {@code watermarkTimeMs}. */
   WindowTimer(NodeServices services, long attempt, long startMs, long watermarkTimeMs) {
     this.services = services;
+    frozenAtMs = getNowMs();
     stageEndMs = watermarkTimeMs;
     timing =
         WindowTiming.newBuilder()
@@ -78,7 +80,7 @@ final class WindowTimer {
    * @param preparationMs the time that this step's preparation took, whenever it ran
    */
   void startStep(long previousStepEndMs, long preparationMs) {
-    finishStage("queue", previousStepEndMs, "earlier windows");
+    finishStage("queue", Math.max(frozenAtMs, previousStepEndMs), "earlier windows");
     stepStartMs = Math.min(stageEndMs, getNowMs() - preparationMs);
     finishStage("preparation", 0);
   }
