@@ -50,6 +50,7 @@ public final class Waveline {
           DoctorCommand.class,
           VerifyCommand.class,
           MembersCommand.class,
+          SendersCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           CredentialsCommand.class,

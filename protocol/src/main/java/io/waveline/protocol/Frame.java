@@ -119,6 +119,7 @@ public sealed interface Frame {
    *     messages are never skipped
    * @param hasExtendedTimeouts whether the input is a queue that can lag, so that windows wait
    *     longer for this sender
+   * @param name by which an operator can declare this sender, or {@link SenderNames#NONE}
    */
   record Heartbeat(
       long senderId,
@@ -129,7 +130,8 @@ public sealed interface Frame {
       List<Integer> unreachableNodeIndexes,
       int nearestNodeIndex,
       long liveWatermarkMs,
-      boolean hasExtendedTimeouts)
+      boolean hasExtendedTimeouts,
+ String name)
       implements Frame {
     public Heartbeat(
         long senderId,
@@ -147,7 +149,7 @@ public sealed interface Frame {
           unreachableNodeIndexes,
           NO_NODE,
           NO_TIME,
-          /* hasExtendedTimeouts= */ false);
+          /* hasExtendedTimeouts= */ false, SenderNames.NONE);
     }
   }
 

@@ -112,7 +112,8 @@ public final class FrameCodec {
               reader.readList(BinaryReader::readInt),
               reader.getRemaining() == 0 ? Frame.NO_NODE : reader.readInt(),
               readLiveWatermarkMs(reader),
-              reader.getRemaining() > 0 && (reader.readByte() & EXTENDED_TIMEOUTS_FLAG) != 0);
+              reader.getRemaining() > 0 && (reader.readByte() & EXTENDED_TIMEOUTS_FLAG) != 0,
+ reader.getRemaining() > 0 ? reader.readString() : SenderNames.NONE);
       case ROUTES, REGIONAL_ROUTES ->
           new Routes(
               reader.readLong(),
@@ -231,7 +232,8 @@ public final class FrameCodec {
             .writeByte(encodeEnum(heartbeat.state()))
             .writeList(
                 heartbeat.unreachableNodeIndexes(), (index, writer) -> writer.writeInt(index));
-        if (heartbeat.liveWatermarkMs() != Frame.NO_TIME || heartbeat.hasExtendedTimeouts()) {
+        boolean hasFlags = heartbeat.hasExtendedTimeouts() || !heartbeat.name().isEmpty();
+        if (heartbeat.liveWatermarkMs() != Frame.NO_TIME || hasFlags) {
           header
               .writeInt(heartbeat.nearestNodeIndex())
               .writeLong(Frame.NO_TIME)
@@ -239,8 +241,11 @@ public final class FrameCodec {
         } else if (heartbeat.nearestNodeIndex() != Frame.NO_NODE) {
           header.writeInt(heartbeat.nearestNodeIndex());
         }
-        if (heartbeat.hasExtendedTimeouts()) {
-          header.writeByte(EXTENDED_TIMEOUTS_FLAG);
+        if (hasFlags) {
+          header.writeByte(heartbeat.hasExtendedTimeouts() ? EXTENDED_TIMEOUTS_FLAG : 0);
+        }
+        if (!heartbeat.name().isEmpty()) {
+          header.writeString(heartbeat.name());
         }
       }
       case Routes routes -> {

@@ -54,7 +54,7 @@ class FrameCodecTest {
             "0104" + SEVEN + ONE + "0000000000000080" + SEVEN + "010103000000"),
         arguments(
             new Frame.Heartbeat(
-                7, 1, 0, 7, Frame.SenderState.ACTIVE, List.of(), 2, Frame.NO_TIME, false),
+                7, 1, 0, 7, Frame.SenderState.ACTIVE, List.of(), 2, Frame.NO_TIME, false, ""),
             "0104" + SEVEN + ONE + "0000000000000000" + SEVEN + "000002000000"),
         arguments(
             new Frame.Routes(1, List.of(), Frame.RouteEncoding.JSON_LINES, new byte[] {9}),
@@ -64,11 +64,11 @@ class FrameCodecTest {
             "0106" + ONE + "0101610009"),
         arguments(
             new Frame.Heartbeat(
-                7, 1, 7, 1, Frame.SenderState.ACTIVE, List.of(), Frame.NO_NODE, 7, false),
+                7, 1, 7, 1, Frame.SenderState.ACTIVE, List.of(), Frame.NO_NODE, 7, false, ""),
             "0104" + SEVEN + ONE + SEVEN + ONE + "0000ffffffff0000000000000080" + SEVEN),
         arguments(
             new Frame.Heartbeat(
-                7, 1, 7, 1, Frame.SenderState.ACTIVE, List.of(), 2, Frame.NO_TIME, true),
+                7, 1, 7, 1, Frame.SenderState.ACTIVE, List.of(), 2, Frame.NO_TIME, true, ""),
             "0104"
                 + SEVEN
                 + ONE
@@ -77,6 +77,9 @@ class FrameCodecTest {
                 + "000002000000"
                 + "0000000000000080".repeat(2)
                 + "01"),
+        arguments(
+            new Frame.Heartbeat(7, 1, 7, 1, Frame.SenderState.ACTIVE, List.of(), 2, 7, false, "a"),
+            "0104" + SEVEN + ONE + SEVEN + ONE + "0000020000000000000000000080" + SEVEN + "000161"),
         arguments(
             new Frame.Status(1, 7, 7, 1, List.of(new SkippedSpan(1, 7))),
             "0141" + ONE + SEVEN + SEVEN + ONE + "01" + ONE + SEVEN),
@@ -115,7 +118,7 @@ class FrameCodecTest {
     assertThat(FrameCodec.decode(HexFormat.of().parseHex(heartbeat + SEVEN)))
         .isEqualTo(
             new Frame.Heartbeat(
-                7, 1, 7, 7, Frame.SenderState.ACTIVE, List.of(), 2, Frame.NO_TIME, false));
+                7, 1, 7, 7, Frame.SenderState.ACTIVE, List.of(), 2, Frame.NO_TIME, false, ""));
   }
 
   @Test

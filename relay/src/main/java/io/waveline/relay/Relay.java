@@ -1,5 +1,6 @@
 package io.waveline.relay;
 
+import io.waveline.protocol.SenderNames;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -120,6 +121,7 @@ public final class Relay implements Closeable {
   private long savedExportersVersion;
   private final ProgressTimers progress = new ProgressTimers(System.nanoTime() / 1_000_000);
   private long nextSpoolWriteUs = Long.MIN_VALUE;
+  private final String name;
   private long savedSenderId;
   private long savedToken;
   private byte @Nullable [] savedTemplates;
@@ -207,6 +209,7 @@ public final class Relay implements Closeable {
     byte[] former = StateFiles.read(disk, FORMER_EXPORTERS_FILE);
     savedFormerExporters = former == null ? FormerExporters.NONE : FormerExporters.decode(former);
     formerExporters = savedFormerExporters;
+    name = SenderNames.resolveName(config.name());
     byte[] previousSenderId = StateFiles.read(disk, SENDER_ID_FILE);
     locator = new ClusterLocator(disk, discovery);
     if (saved == null) {
@@ -353,6 +356,7 @@ public final class Relay implements Closeable {
             List.of(),
             BlockingSender.getDefaultBufferBytes(),
             new OutcomeRecorder());
+    runtime.getLoop().execute(() -> sender.getSender().setName(name));
     runtime.getLoop().execute(sender.getSender()::subscribeToExporters);
     runtime
         .getLoop()

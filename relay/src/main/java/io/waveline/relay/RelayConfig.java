@@ -1,5 +1,6 @@
 package io.waveline.relay;
 
+import io.waveline.protocol.SenderNames;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.runtime.Endpoint;
 import java.util.List;
@@ -12,7 +13,8 @@ public record RelayConfig(
     @Nullable List<Endpoint> listen,
     @Nullable Long maxSpoolBytes,
     @Nullable Long allowedLatenessMs,
-    @Nullable Long allowedClockOffsetMs) {
+    @Nullable Long allowedClockOffsetMs,
+ @Nullable String name) {
   private static final List<Endpoint> DEFAULT_LISTEN =
       Stream.of(4739, 2055, 6343).map(port -> new Endpoint("127.0.0.1", port)).toList();
   private static final long DEFAULT_SPOOL_BYTES = 4L << 30;
@@ -27,6 +29,7 @@ public record RelayConfig(
       throw new IllegalArgumentException(
           "max_spool_bytes must be at least " + MIN_SPOOL_BYTES + ", got " + maxSpoolBytes);
     }
+    var _ = SenderNames.resolveName(name);
     var _ = createAdmissionSettings(allowedLatenessMs, allowedClockOffsetMs);
   }
 

@@ -24,14 +24,15 @@ public record RelayFile(
     @Nullable Endpoint httpListen,
     @Nullable Long maxSpoolBytes,
     @Nullable Long allowedLatenessMs,
-    @Nullable Long allowedClockOffsetMs) {
+    @Nullable Long allowedClockOffsetMs,
+ @Nullable String name) {
 
   public RelayFile {
     if (cluster == null || cluster.isBlank()) {
       throw new IllegalArgumentException(
           "cluster is missing; expected the HTTP URLs of nodes, or a cluster directory");
     }
-    var _ = new RelayConfig(listen, maxSpoolBytes, allowedLatenessMs, allowedClockOffsetMs);
+    var _ = new RelayConfig(listen, maxSpoolBytes, allowedLatenessMs, allowedClockOffsetMs, name);
   }
 
   public static RelayFile read(Path file) throws IOException {
@@ -50,7 +51,7 @@ public record RelayFile(
             credentials == null ? null : file.resolveSibling(credentials), Permission.WRITE);
     String target = cluster.contains("://") ? cluster : file.resolveSibling(cluster).toString();
     return Relay.start(
-        new RelayConfig(listen, maxSpoolBytes, allowedLatenessMs, allowedClockOffsetMs),
+        new RelayConfig(listen, maxSpoolBytes, allowedLatenessMs, allowedClockOffsetMs, name),
         resolveDataDirectory(file),
         loaded,
         new Relay.Discovery(

@@ -57,7 +57,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RelayTest {
   private static final Path SOFTFLOWD = Path.of("/usr/sbin/softflowd");
   private static final Endpoint ANY_PORT = new Endpoint("127.0.0.1", 0);
-  private static final RelayConfig CONFIG = new RelayConfig(List.of(ANY_PORT), null, 1_000L, null);
+  private static final RelayConfig CONFIG = new RelayConfig(List.of(ANY_PORT), null, 1_000L, null, null);
   private static final int FLOW_COUNT = 100;
 
   @TempDir Path directory;
@@ -419,7 +419,7 @@ class RelayTest {
   @Test
   void secondRelayCannotShareAPort() throws IOException {
     try (Relay first = startRelay("first")) {
-      RelayConfig samePort = new RelayConfig(first.getEndpoints(), null, null, null);
+      RelayConfig samePort = new RelayConfig(first.getEndpoints(), null, null, null, null);
       assertThatThrownBy(
               () -> Relay.start(samePort, directory.resolve("second"), null, createDiscovery()))
           .hasMessageContaining("cannot listen on UDP");

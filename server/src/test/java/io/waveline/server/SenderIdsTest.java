@@ -19,6 +19,21 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("integration")
 class SenderIdsTest {
   @Test
+  void declaresAndWithdrawsSenders(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, "").start(0)) {
+      String path = "/api/v1/declared-senders";
+      for (String name : List.of("west-1", "east-1", "west-1")) {
+        waitUntil(() -> cluster.send("PUT", path + "/" + name, "").statusCode() == 200);
+      }
+      assertThat(cluster.send("PUT", path + "/a%20b", "").statusCode()).isEqualTo(400);
+      assertThat(cluster.get(path).body()).contains("{\"names\":[\"east-1\",\"west-1\"]}");
+
+      assertThat(cluster.send("DELETE", path + "/east-1", "").body())
+          .contains("{\"names\":[\"west-1\"]}");
+    }
+  }
+
+  @Test
   void listsOnlyTheIdOfASenderWithExtendedTimeouts(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 1, "").start(0);
         Socket sender = new Socket(InetAddress.getLoopbackAddress(), cluster.getIngestPort(0))) {
@@ -37,7 +52,7 @@ class SenderIdsTest {
                         List.of(),
                         Frame.NO_NODE,
                         Frame.NO_TIME,
-                        /* hasExtendedTimeouts= */ true));
+                        /* hasExtendedTimeouts= */ true, ""));
             output.write(
                 ByteBuffer.allocate(4).order(ByteOrder.LITTLE_ENDIAN).putInt(frame.length).array());
             output.write(frame);

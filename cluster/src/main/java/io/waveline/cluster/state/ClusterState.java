@@ -67,6 +67,7 @@ public final class ClusterState {
   private final RouteLog routes =
       new RouteLog(() -> getActiveAnalysisVersion() >= MIN_VERSION_WITH_FEED_ASSIGNMENTS);
   private final SortedSet<String> senders = new TreeSet<>();
+  private final DeclaredSenders declaredSenders = new DeclaredSenders();
   private final SortedMap<String, Long> deliveryCursors = new TreeMap<>();
   private final PagedLog<CommittedWindow> windows =
       new PagedLog<>(
@@ -85,7 +86,7 @@ public final class ClusterState {
   private final TimingLog timings = new TimingLog();
   private final CommandFragments fragments = new CommandFragments();
   private final List<SnapshotPart> parts =
-      List.of(archive, skippedWindows, maintenance, drains, timings);
+      List.of(archive, skippedWindows, maintenance, drains, declaredSenders, timings);
   private long firstWindowStartMs = NO_WINDOW;
   private WindowTotals totals = WindowTotals.ZERO;
   private long attempt;
@@ -143,6 +144,10 @@ public final class ClusterState {
 
   public SortedSet<String> getSenders() {
     return Collections.unmodifiableSortedSet(senders);
+  }
+
+  public DeclaredSenders getDeclaredSenders() {
+    return declaredSenders;
   }
 
   /** Returns the revision of the topology and settings together, which is 0 without a topology. */
@@ -478,6 +483,7 @@ public final class ClusterState {
         senders.remove(expire.senderId());
         yield true;
       }
+      case Command.DeclareSender change -> declaredSenders.applyChange(change);
       case Command.CommitWindow commit -> commitWindow(commit, List.of());
       case Command.CommitWindowWithDrains observed ->
           commitWindow(observed.commit(), observed.observations());

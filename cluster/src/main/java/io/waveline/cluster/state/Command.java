@@ -145,6 +145,9 @@ public sealed interface Command {
 
   record ExpireSender(String senderId) implements Command {}
 
+  /** Adds or removes a name. Requires {@link DeclaredSenders#MIN_LOG_VERSION}. */
+  record DeclareSender(String name, boolean isDeclared) implements Command {}
+
   /** Publishes a window. Refused unless the attempt is current and the window is the next one. */
   record CommitWindow(
       long attempt,

@@ -43,6 +43,7 @@ final class CommandCodec {
   private static final int COMMIT_GAP = 30;
   private static final int SKIP_WINDOWS = 60;
   private static final int RECORD_TIMING = 70;
+  private static final int DECLARE_SENDER = 65;
   private static final int FRAGMENT = 31;
 
   private static final int APPEND_ROUTES = 40;
@@ -128,6 +129,7 @@ final class CommandCodec {
               .writeBytes(start.assignment());
       case Command.RegisterSender register ->
           writer.writeByte(REGISTER_SENDER).writeString(register.senderId());
+      case Command.DeclareSender change -> writeJson(change, writer.writeByte(DECLARE_SENDER));
       case Command.ExpireSender expire ->
           writer.writeByte(EXPIRE_SENDER).writeString(expire.senderId());
       case Command.CommitWindow commit -> {
@@ -318,6 +320,7 @@ final class CommandCodec {
       case REFUSE_OVERDUE_DRAINS -> new Command.RefuseOverdueDrains(reader.readLong());
       case SET_DRAIN_BUDGET ->
           new Command.SetDrainBudget(reader.readVarLong(), readJson(reader, DrainBudget.class));
+      case DECLARE_SENDER -> readJson(reader, Command.DeclareSender.class);
       case SET_DELIVERY_CURSOR ->
           new Command.SetDeliveryCursor(reader.readString(), reader.readVarLong());
       case SEAL_WINDOW_PAGE ->

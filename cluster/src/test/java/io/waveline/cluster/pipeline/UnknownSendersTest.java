@@ -1,5 +1,7 @@
 package io.waveline.cluster.pipeline;
 
+import io.waveline.cluster.Analyzer;
+import io.waveline.cluster.state.Command;
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,14 +71,45 @@ final class UnknownSendersTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "late-relay", message = "LATE")
   void countsTheBacklogOfASenderThatStartedDuringAShortOutage() {
     TestSender first = startLiveSender();
+    declareSender("second");
     cluster.getMachine(0).pause();
     cluster.simulation.runFor(12_000);
     cluster.getMachine(0).resume();
 
     assertBothBacklogsCount(first, 1, 3_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, 10_000})
+  void countsTheBacklogOfADeclaredSenderThatStartedDuringARestart(long delayMs) {
+    TestSender first = startLiveSender();
+    declareSender("second");
+    cluster.simulation.runFor(60_000);
+    cluster.getMachine(0).kill();
+    cluster.simulation.runFor(5_000);
+    cluster.startNode(0);
+    cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
+
+    assertBothBacklogsCount(first, 1, delayMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"first, 2000", "absent, 14000"})
+  void waitsOnlyForAbsentDeclaredSendersAndOnlyOnce(String name, long timeoutMs) {
+    TestSender sender = startLiveSender();
+    sender.sender.setName("first");
+    declareSender(name);
+    cluster.simulation.runFor(60_000);
+    cluster.getMachine(0).pause();
+    cluster.simulation.runFor(12_000);
+    cluster.getMachine(0).resume();
+
+    sender.sendWindows(1, 2);
+    assertThat(cluster.simulation.runUntil(sender::isResolved, timeoutMs)).isTrue();
+    sender.sendWindows(2, 3);
+    assertThat(cluster.simulation.runUntil(sender::isResolved, 2_000)).isTrue();
   }
 
   @Test
@@ -189,6 +222,12 @@ final class UnknownSendersTest {
     assertThat(sender.isResolved()).isTrue();
   }
 
+  private void declareSender(String name) {
+    Analyzer analyzer = cluster.getAnalyzer(0);
+    analyzer.getStateLog().propose(new Command.DeclareSender(name, true), _ -> {});
+    cluster.waitUntil(() -> analyzer.getState().getDeclaredSenders().getNames().contains(name));
+  }
+
   /** Returns a sender whose window 0 is published. */
   private TestSender startLiveSender() {
     TestSender sender = cluster.startSender("first", 0, 1);
@@ -202,6 +241,7 @@ final class UnknownSendersTest {
     first.sendWindows(firstWindow, END_WINDOW);
     cluster.simulation.runFor(delayMs);
     TestSender second = cluster.startSender("second", 1, TestFabric.RACK_COUNT);
+    second.sender.setName("second");
     second.sendWindows(firstWindow, END_WINDOW);
 
     cluster.waitUntil(() -> first.isResolved() && second.isResolved());

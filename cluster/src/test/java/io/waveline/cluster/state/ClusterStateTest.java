@@ -251,6 +251,18 @@ class ClusterStateTest {
   }
 
   @Test
+  void keepsDeclaredSendersInASnapshotOnlyWhileThereAreSome() {
+    byte[] before = state.encodeSnapshot();
+    assertThat(apply(new Command.DeclareSender("east-1", true))).isTrue();
+    ClusterState restored = new ClusterState();
+    restored.restoreSnapshot(state.encodeSnapshot());
+    assertThat(restored.getDeclaredSenders().getNames()).containsExactly("east-1");
+
+    assertThat(apply(new Command.DeclareSender("east-1", false))).isTrue();
+    assertThat(state.encodeSnapshot()).isEqualTo(before);
+  }
+
+  @Test
   void activationFencesTheAttemptAndAppliesFromTheNextWindow() {
     apply(createCommit(1, 0));
     assertThat(apply(new Command.ActivateAnalysis(4))).isTrue();

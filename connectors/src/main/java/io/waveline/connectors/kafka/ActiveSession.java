@@ -1,5 +1,6 @@
 package io.waveline.connectors.kafka;
 
+import io.waveline.protocol.SenderNames;
 import io.waveline.common.Windows;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.admission.AdmissionSettings;
@@ -71,6 +72,7 @@ final class ActiveSession {
     this.counts = counts;
     settings = config.resolveAdmissionSettings();
     head = new TopicHead(admin, consumer.assignment(), settings);
+    forwarder.setSenderName(SenderNames.resolveName(config.name()));
     forwarder.setLiveWatermarkSource(head::pollLiveWatermarkMs);
     seeker = new BacklogSeeker(consumer);
     timestamps = new TimestampCheck(consumer, admin, config.topic());

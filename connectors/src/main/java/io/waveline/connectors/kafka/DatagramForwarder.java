@@ -81,6 +81,10 @@ final class DatagramForwarder implements AutoCloseable {
     seedRefresher = SeedRefresher.watchCommits(client, loop, sender.getSender());
   }
 
+  void setSenderName(String name) {
+    loop.execute(() -> sender.getSender().setName(name));
+  }
+
   /** See {@link io.waveline.protocol.sender.Sender#setLiveWatermarkSource}. */
   void setLiveWatermarkSource(LongSupplier source) {
     loop.execute(() -> sender.getSender().setLiveWatermarkSource(source));

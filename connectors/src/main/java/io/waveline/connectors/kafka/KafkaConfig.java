@@ -1,5 +1,6 @@
 package io.waveline.connectors.kafka;
 
+import io.waveline.protocol.SenderNames;
 import io.waveline.common.InvalidInputException;
 import io.waveline.connectors.ClusterSettings;
 import io.waveline.flow.admission.AdmissionSettings;
@@ -26,7 +27,8 @@ public record KafkaConfig(
     @Nullable Start start,
     @Nullable Long maxDelayMs,
     @Nullable Long allowedLatenessMs,
-    @Nullable Long allowedClockOffsetMs)
+    @Nullable Long allowedClockOffsetMs,
+ @Nullable String name)
     implements ClusterSettings {
   private static final long DEFAULT_MAX_DELAY_MS = 3_000;
   private static final long MIN_MAX_DELAY_MS = 1_000;
@@ -50,6 +52,7 @@ public record KafkaConfig(
           "max_delay_ms must be between %d and %d, got %d"
               .formatted(MIN_MAX_DELAY_MS, MAX_MAX_DELAY_MS, maxDelayMs));
     }
+    var _ = SenderNames.resolveName(name);
     var _ = createAdmissionSettings(allowedLatenessMs, allowedClockOffsetMs, maxDelayMs);
   }
 

@@ -1,5 +1,6 @@
 package io.waveline.protocol.sender;
 
+import io.waveline.protocol.SenderNames;
 import static io.waveline.protocol.Frame.NO_TIME;
 
 import io.waveline.common.InvalidInputException;
@@ -74,6 +75,7 @@ public final class Sender {
   private boolean isInputIdle;
   private boolean isInputOptional;
   private boolean hasExtendedTimeouts;
+  private String name = SenderNames.NONE;
   private boolean closed;
 
   /**
@@ -168,6 +170,11 @@ public final class Sender {
   /** Asks the cluster to wait longer for this sender, whose input is a queue that can lag. */
   public void extendTimeouts() {
     hasExtendedTimeouts = true;
+  }
+
+  /** Sets the name by which an operator can declare this sender. */
+  public void setName(String name) {
+    this.name = name;
   }
 
   /** Sends the added messages without waiting for the watermark. */
@@ -410,7 +417,7 @@ public final class Sender {
               findUnreachableOwners(current),
               siteLocator.findNearestIndex(current.getNodes()),
               liveWatermarkSource == null ? NO_TIME : liveWatermarkSource.getAsLong(),
-              hasExtendedTimeouts);
+              hasExtendedTimeouts, name);
       target.send(lastHeartbeat);
       if (remainingPredecessorHeartbeatCount > 0 && target.getEndpoint().equals(localizer)) {
         remainingPredecessorHeartbeatCount--;

@@ -109,6 +109,7 @@ public final class HttpServer implements Closeable {
               new AlarmEndpoints(node).register(routes);
               new MaintenanceEndpoints(node).register(routes);
               new DrainEndpoints(node).register(routes);
+              new SenderEndpoints(node).register(routes);
               new BackupEndpoints(node).register(routes);
               for (Feed feed : Feed.values()) {
                 new FeedEndpoints(node, feed).register(routes);

@@ -21,14 +21,28 @@ final class DiscoveryTimer {
   /** Exceeds the longest interval at which a sender repeats its discovery, which is 10 s. */
   static final long TIMEOUT_MS = 12_000;
 
-  /** Longer than the pause after a single failure, which the wait would otherwise double. */
-  private static final long MIN_OUTAGE_MS = 20_000;
+  /** Whom a timer waits for. */
+  enum Scope {
+    /** The outage is longer than the pause after a single failure, which the wait would double. */
+    UNKNOWN_SENDERS("discovery", 20_000),
 
-  /** Carries the timer to the next attempt. Real senders have hexadecimal ids. */
-  private static final String DELAY_ID = "discovery";
+    /** After a shorter outage, a new sender's first records are still punctual. */
+    DECLARED_SENDERS("discovery-declared", 3_000);
 
-  /** Carries {@link #repeatRemainingMs}, {@link #repeatFromMs} and {@link #lastContactMs}. */
-  private static final String REPEAT_ID = "discovery-repeat";
+    /** Carries the timer to the next attempt. Real senders have hexadecimal ids. */
+    final String delayId;
+
+    /** Carries the state of an interrupted wait. */
+    final String repeatId;
+
+    final long minOutageMs;
+
+    Scope(String delayId, long minOutageMs) {
+      this.delayId = delayId;
+      this.repeatId = delayId + "-repeat";
+      this.minOutageMs = minOutageMs;
+    }
+  }
 
   /** The senders whose presence makes windows wait. */
   enum Trigger {
@@ -38,6 +52,7 @@ final class DiscoveryTimer {
     ANY_INPUT
   }
 
+  private final Scope scope;
   private final LongSupplier clock;
   private Trigger trigger;
 
@@ -62,19 +77,20 @@ final class DiscoveryTimer {
   private long repeatRemainingMs;
 
   DiscoveryTimer(Trigger trigger, List<SenderDelay> delays) {
-    this(trigger, delays, () -> 0, 0);
+    this(Scope.UNKNOWN_SENDERS, trigger, delays, () -> 0, 0);
   }
 
   private DiscoveryTimer(
-      Trigger historyTrigger, List<SenderDelay> delays, LongSupplier clock, long lastPublishedMs) {
+      Scope scope, Trigger historyTrigger, List<SenderDelay> delays, LongSupplier clock, long lastPublishedMs) {
+    this.scope = scope;
     this.clock = clock;
     trigger = historyTrigger;
     lastReachableMs = lastPublishedMs;
     for (SenderDelay delay : delays) {
-      if (delay.senderId().equals(DELAY_ID)) {
+      if (delay.senderId().equals(scope.delayId)) {
         elapsedMs = delay.usedGraceMs();
         lastReachableMs = Math.max(lastPublishedMs, delay.highestWatermarkMs());
-      } else if (delay.senderId().equals(REPEAT_ID)) {
+      } else if (delay.senderId().equals(scope.repeatId)) {
         repeatRemainingMs = Math.min(TIMEOUT_MS, delay.usedGraceMs());
         repeatFromMs = delay.stallMs();
         lastContactMs = delay.highestWatermarkMs();
@@ -93,12 +109,12 @@ final class DiscoveryTimer {
 
   /** {@code clock} is the one that dates the commits. */
   static DiscoveryTimer createTimer(
-      ClusterState state, List<SenderDelay> delays, LongSupplier clock) {
+      Scope scope, ClusterState state, List<SenderDelay> delays, LongSupplier clock) {
     CommittedWindow last = state.getLastWindow();
     long nowMs = clock.getAsLong();
     long publishedMs =
         last == null ? nowMs : Objects.requireNonNullElse(last.line().publishedMs(), nowMs);
-    return new DiscoveryTimer(selectTrigger(state), delays, clock, publishedMs);
+    return new DiscoveryTimer(scope, selectTrigger(state), delays, clock, publishedMs);
   }
 
   private static Trigger selectTrigger(ClusterState state) {
@@ -116,7 +132,7 @@ final class DiscoveryTimer {
   /** Records {@code durationMs} in which the cluster had no majority, or heard no sender. */
   void extendOutage(long durationMs) {
     outageMs += durationMs;
-    if (outageMs >= MIN_OUTAGE_MS) {
+    if (outageMs >= scope.minOutageMs) {
       trigger = trigger == Trigger.NONE ? Trigger.LIVE_INPUT : trigger;
       // An unfinished wait continues, so that repeated outages cannot extend it forever.
       elapsedMs = elapsedMs < TIMEOUT_MS ? elapsedMs : 0;
@@ -131,7 +147,7 @@ final class DiscoveryTimer {
   private void repeatInterruptedWait() {
     if (elapsedMs > 0
         && elapsedMs < TIMEOUT_MS
-        && clock.getAsLong() - lastContactMs >= MIN_OUTAGE_MS) {
+        && clock.getAsLong() - lastContactMs >= scope.minOutageMs) {
       if (repeatRemainingMs == 0) {
         // Its first export times can precede its start, and a sender's silence is detected late.
         repeatFromMs = Math.max(0, lastContactMs - Windows.LENGTH_MS);
@@ -172,17 +188,17 @@ final class DiscoveryTimer {
   }
 
   static boolean isTimerDelay(SenderDelay delay) {
-    return delay.senderId().equals(DELAY_ID) || delay.senderId().equals(REPEAT_ID);
+    return delay.senderId().startsWith(Scope.UNKNOWN_SENDERS.delayId);
   }
 
   Stream<SenderDelay> listDelays() {
     if (elapsedMs == 0 && lastReachableMs == 0) {
       return Stream.empty();
     }
-    SenderDelay delay = new SenderDelay(DELAY_ID, elapsedMs, 0, lastReachableMs);
+    SenderDelay delay = new SenderDelay(scope.delayId, elapsedMs, 0, lastReachableMs);
     return repeatRemainingMs > 0 || (elapsedMs > 0 && elapsedMs < TIMEOUT_MS)
         ? Stream.of(
-            delay, new SenderDelay(REPEAT_ID, repeatRemainingMs, repeatFromMs, lastContactMs))
+            delay, new SenderDelay(scope.repeatId, repeatRemainingMs, repeatFromMs, lastContactMs))
         : Stream.of(delay);
   }
 }

@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline.localizer;
 
+import io.waveline.protocol.SenderNames;
 import static io.waveline.protocol.Frame.NO_TIME;
 
 import io.waveline.cluster.pipeline.protocol.SenderDelay;
@@ -57,6 +58,7 @@ public final class SenderTracker {
   private static final String EXTENDED_SUFFIX = "-extended";
 
   private static final class Sender {
+    String name = SenderNames.NONE;
     long firstWindowMs = NO_TIME;
     long watermarkMs = NO_TIME;
     long highestWatermarkMs = NO_TIME;
@@ -117,6 +119,8 @@ public final class SenderTracker {
 
   private final long attempt;
   private final DiscoveryTimer discovery;
+  private final DiscoveryTimer declaredDiscovery;
+  private final Set<String> declaredNames;
   private final Map<String, Sender> senders = new TreeMap<>();
 
   /** The time up to which windows could freeze if they waited for the fastest sender only. */
@@ -136,15 +140,20 @@ public final class SenderTracker {
         attempt,
         registeredIds,
         senderDelays,
-        new DiscoveryTimer(DiscoveryTimer.Trigger.NONE, senderDelays));
+        new DiscoveryTimer(DiscoveryTimer.Trigger.NONE, senderDelays), new DiscoveryTimer(DiscoveryTimer.Trigger.NONE, List.of()), Set.of());
   }
 
-  /** {@code registrations} are waited for although they have not been heard in this attempt. */
+  /**
+   * @param registrations are waited for although they have not been heard in this attempt
+   * @param declaredDiscovery applies while a sender in the live view {@code declaredNames} is absent
+   */
   SenderTracker(
       long attempt,
       Collection<String> registrations,
       List<SenderDelay> senderDelays,
-      DiscoveryTimer discovery) {
+      DiscoveryTimer discovery, DiscoveryTimer declaredDiscovery, Set<String> declaredNames) {
+    this.declaredDiscovery = declaredDiscovery;
+    this.declaredNames = declaredNames;
     this.attempt = attempt;
     this.discovery = discovery;
     for (String registration : registrations) {
@@ -190,6 +199,7 @@ public final class SenderTracker {
     int timeoutFactor = heartbeat.hasExtendedTimeouts() ? EXTENDED_TIMEOUT_FACTOR : 1;
     boolean wasRegistered = senders.containsKey(id) && senders.get(id).isRegistered();
     Sender sender = senders.computeIfAbsent(id, _ -> createSender(openWindowMs, timeoutFactor));
+    sender.name = heartbeat.name();
     sender.timeoutFactor = timeoutFactor;
     sender.silenceMs = 0;
     sender.usedGraceMs = 0;
@@ -279,7 +289,7 @@ public final class SenderTracker {
             Math.min(lowestActiveMs, sender.drained ? Long.MAX_VALUE : sender.watermarkMs);
       }
     }
-    return Math.min(discovery.getLimitMs(hasLiveInput()), Math.min(highestMs, lowestActiveMs));
+    return Math.min(findDiscoveryLimitMs(), Math.min(highestMs, lowestActiveMs));
   }
 
   /**
@@ -288,7 +298,7 @@ public final class SenderTracker {
    */
   long findSkippableMs() {
     long highestLiveMs = NO_TIME;
-    long lowestMs = discovery.getLimitMs(hasLiveInput());
+    long lowestMs = findDiscoveryLimitMs();
     for (Sender sender : senders.values()) {
       if (sender.isRegistered()) {
         highestLiveMs = Math.max(highestLiveMs, sender.liveWatermarkMs);
@@ -299,7 +309,23 @@ public final class SenderTracker {
   }
 
   private boolean awaitsUnknownSenders(long endMs) {
-    return discovery.getLimitMs(hasLiveInput()) < endMs;
+    return findDiscoveryLimitMs() < endMs;
+  }
+
+  /** Returns the latest end of a window that need not wait for a sender that has not connected. */
+  private long findDiscoveryLimitMs() {
+    boolean hasLiveInput = hasLiveInput();
+    long limitMs = discovery.getLimitMs(hasLiveInput);
+    long declaredLimitMs = declaredDiscovery.getLimitMs(hasLiveInput);
+    return declaredLimitMs < limitMs && !listAbsentNames().isEmpty() ? declaredLimitMs : limitMs;
+  }
+
+  private Set<String> listAbsentNames() {
+    Set<String> names = new TreeSet<>(declaredNames);
+    senders.values().stream()
+        .filter(Sender::isRegistered)
+        .forEach(sender -> names.remove(sender.name));
+    return names;
   }
 
   private boolean hasLiveInput() {
@@ -338,8 +364,16 @@ public final class SenderTracker {
   void advanceDiscovery(long elapsedMs, boolean hasMajority) {
     if (!hasMajority || senders.values().stream().noneMatch(Sender::isLive)) {
       discovery.extendOutage(elapsedMs);
+      declaredDiscovery.extendOutage(elapsedMs);
     } else {
       discovery.advanceTime(elapsedMs, hasInput());
+      boolean wasWaiting = declaredDiscovery.getLimitMs(hasLiveInput()) != Long.MAX_VALUE;
+      declaredDiscovery.advanceTime(elapsedMs, hasInput());
+      if (wasWaiting
+          && declaredDiscovery.getLimitMs(hasLiveInput()) == Long.MAX_VALUE
+          && !listAbsentNames().isEmpty()) {
+        LOG.warn("no longer waiting for the declared senders {}", listAbsentNames());
+      }
     }
   }
 
@@ -454,6 +488,9 @@ public final class SenderTracker {
   /** Includes expired senders, or the next attempt would take them as new. */
   List<SenderDelay> listSenderDelays() {
     List<SenderDelay> delays = new ArrayList<>(discovery.listDelays().toList());
+    if (!declaredNames.isEmpty()) {
+      declaredDiscovery.listDelays().forEach(delays::add);
+    }
     senders.forEach(
         (id, sender) -> {
           if (sender.isRegistered() ? sender.isDelayed() : !sender.left) {

@@ -91,8 +91,9 @@ public final class WindowScheduler {
             assignment.attempt(),
             state.getSenders(),
             RouteFeedTimer.selectSenderDelays(assignment.senderDelays()),
-            DiscoveryTimer.createTimer(
-                state, assignment.senderDelays(), () -> DrainTimer.getClusterTimeMs(services)));
+            createDiscoveryTimer(DiscoveryTimer.Scope.UNKNOWN_SENDERS),
+ createDiscoveryTimer(DiscoveryTimer.Scope.DECLARED_SENDERS),
+ state.getDeclaredSenders().getNames());
     this.arrivals = new InputArrivals(services, assignment.attempt());
     this.drains = new DrainTimer(services);
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
@@ -120,6 +121,11 @@ public final class WindowScheduler {
     services.blobs().replicate(List.of(), _ -> {}, _ -> {});
     // Otherwise the senders' timeouts would stand still through attempts of under two ticks.
     probeOwners();
+  }
+
+  private DiscoveryTimer createDiscoveryTimer(DiscoveryTimer.Scope scope) {
+    return DiscoveryTimer.createTimer(
+        scope, state, assignment.senderDelays(), () -> DrainTimer.getClusterTimeMs(services));
   }
 
   public void acceptHeartbeat(Frame.Heartbeat heartbeat) {

@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline.localizer;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.pipeline.protocol.SenderDelay;
@@ -43,7 +44,7 @@ class SenderTrackerTest {
               ATTEMPT,
               List.of("1"),
               delays,
-              new DiscoveryTimer(DiscoveryTimer.Trigger.ANY_INPUT, delays));
+              new DiscoveryTimer(DiscoveryTimer.Trigger.ANY_INPUT, delays), new DiscoveryTimer(DiscoveryTimer.Trigger.NONE, List.of()), Set.of());
       sendHeartbeat(1, 10_000, SenderState.ACTIVE);
       assertThat(tracker.isDelivered(5_000)).isEqualTo(elapsedMs == DiscoveryTimer.TIMEOUT_MS);
       tracker.advanceDiscovery(1_000, /* hasMajority= */ true);
