@@ -51,7 +51,12 @@ final class SendersCommand {
     names.forEach(SenderNames::requireValidName);
     try (ClusterClient client = cluster.openClient(Permission.WRITE)) {
       for (String name : names) {
-        var _ = client.send(method, SenderEndpoints.PATH + "/" + ApiPaths.encodeText(name), "application/json", new byte[0]);
+        var _ =
+            client.send(
+                method,
+                SenderEndpoints.PATH + "/" + ApiPaths.encodeText(name),
+                "application/json",
+                new byte[0]);
       }
       printNames(client);
     }

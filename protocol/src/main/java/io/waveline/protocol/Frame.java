@@ -131,7 +131,7 @@ public sealed interface Frame {
       int nearestNodeIndex,
       long liveWatermarkMs,
       boolean hasExtendedTimeouts,
- String name)
+      String name)
       implements Frame {
     public Heartbeat(
         long senderId,
@@ -149,7 +149,8 @@ public sealed interface Frame {
           unreachableNodeIndexes,
           NO_NODE,
           NO_TIME,
-          /* hasExtendedTimeouts= */ false, SenderNames.NONE);
+          /* hasExtendedTimeouts= */ false,
+          SenderNames.NONE);
     }
   }
 

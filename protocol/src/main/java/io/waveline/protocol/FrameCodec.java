@@ -113,7 +113,7 @@ public final class FrameCodec {
               reader.getRemaining() == 0 ? Frame.NO_NODE : reader.readInt(),
               readLiveWatermarkMs(reader),
               reader.getRemaining() > 0 && (reader.readByte() & EXTENDED_TIMEOUTS_FLAG) != 0,
- reader.getRemaining() > 0 ? reader.readString() : SenderNames.NONE);
+              reader.getRemaining() > 0 ? reader.readString() : SenderNames.NONE);
       case ROUTES, REGIONAL_ROUTES ->
           new Routes(
               reader.readLong(),

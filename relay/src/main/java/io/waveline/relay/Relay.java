@@ -1,6 +1,5 @@
 package io.waveline.relay;
 
-import io.waveline.protocol.SenderNames;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,6 +11,7 @@ import io.waveline.flow.LeaseToken;
 import io.waveline.protocol.Frame;
 import io.waveline.protocol.FrameCodec;
 import io.waveline.protocol.Placement;
+import io.waveline.protocol.SenderNames;
 import io.waveline.protocol.SkippedSpan;
 import io.waveline.protocol.client.ClusterSeeds;
 import io.waveline.protocol.client.DatagramBlock;

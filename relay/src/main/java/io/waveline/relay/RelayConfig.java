@@ -1,7 +1,7 @@
 package io.waveline.relay;
 
-import io.waveline.protocol.SenderNames;
 import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.protocol.SenderNames;
 import io.waveline.runtime.Endpoint;
 import java.util.List;
 import java.util.Objects;
@@ -14,7 +14,7 @@ public record RelayConfig(
     @Nullable Long maxSpoolBytes,
     @Nullable Long allowedLatenessMs,
     @Nullable Long allowedClockOffsetMs,
- @Nullable String name) {
+    @Nullable String name) {
   private static final List<Endpoint> DEFAULT_LISTEN =
       Stream.of(4739, 2055, 6343).map(port -> new Endpoint("127.0.0.1", port)).toList();
   private static final long DEFAULT_SPOOL_BYTES = 4L << 30;

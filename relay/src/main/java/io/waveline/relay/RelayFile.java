@@ -25,7 +25,7 @@ public record RelayFile(
     @Nullable Long maxSpoolBytes,
     @Nullable Long allowedLatenessMs,
     @Nullable Long allowedClockOffsetMs,
- @Nullable String name) {
+    @Nullable String name) {
 
   public RelayFile {
     if (cluster == null || cluster.isBlank()) {

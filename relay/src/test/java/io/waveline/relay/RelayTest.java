@@ -57,7 +57,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RelayTest {
   private static final Path SOFTFLOWD = Path.of("/usr/sbin/softflowd");
   private static final Endpoint ANY_PORT = new Endpoint("127.0.0.1", 0);
-  private static final RelayConfig CONFIG = new RelayConfig(List.of(ANY_PORT), null, 1_000L, null, null);
+  private static final RelayConfig CONFIG =
+      new RelayConfig(List.of(ANY_PORT), null, 1_000L, null, null);
   private static final int FLOW_COUNT = 100;
 
   @TempDir Path directory;

@@ -52,7 +52,8 @@ class SenderIdsTest {
                         List.of(),
                         Frame.NO_NODE,
                         Frame.NO_TIME,
-                        /* hasExtendedTimeouts= */ true, ""));
+                        /* hasExtendedTimeouts= */ true,
+                        ""));
             output.write(
                 ByteBuffer.allocate(4).order(ByteOrder.LITTLE_ENDIAN).putInt(frame.length).array());
             output.write(frame);

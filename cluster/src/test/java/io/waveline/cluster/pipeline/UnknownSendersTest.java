@@ -1,12 +1,11 @@
 package io.waveline.cluster.pipeline;
 
-import io.waveline.cluster.Analyzer;
-import io.waveline.cluster.state.Command;
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.cluster.Analyzer;
+import io.waveline.cluster.state.Command;
 import io.waveline.common.Windows;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.protocol.Frame.Outcome;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

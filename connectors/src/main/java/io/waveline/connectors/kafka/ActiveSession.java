@@ -1,11 +1,11 @@
 package io.waveline.connectors.kafka;
 
-import io.waveline.protocol.SenderNames;
 import io.waveline.common.Windows;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.admission.Refusal;
 import io.waveline.protocol.Frame;
+import io.waveline.protocol.SenderNames;
 import io.waveline.protocol.sender.OutcomeCounts;
 import java.io.IOException;
 import java.util.ArrayList;

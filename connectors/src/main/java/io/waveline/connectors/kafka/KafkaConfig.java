@@ -1,9 +1,9 @@
 package io.waveline.connectors.kafka;
 
-import io.waveline.protocol.SenderNames;
 import io.waveline.common.InvalidInputException;
 import io.waveline.connectors.ClusterSettings;
 import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.protocol.SenderNames;
 import io.waveline.runtime.Endpoint;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,7 +28,7 @@ public record KafkaConfig(
     @Nullable Long maxDelayMs,
     @Nullable Long allowedLatenessMs,
     @Nullable Long allowedClockOffsetMs,
- @Nullable String name)
+    @Nullable String name)
     implements ClusterSettings {
   private static final long DEFAULT_MAX_DELAY_MS = 3_000;
   private static final long MIN_MAX_DELAY_MS = 1_000;

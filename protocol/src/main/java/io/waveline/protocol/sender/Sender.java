@@ -1,6 +1,5 @@
 package io.waveline.protocol.sender;
 
-import io.waveline.protocol.SenderNames;
 import static io.waveline.protocol.Frame.NO_TIME;
 
 import io.waveline.common.InvalidInputException;
@@ -10,6 +9,7 @@ import io.waveline.flow.FlowMessage;
 import io.waveline.protocol.Frame;
 import io.waveline.protocol.Frame.SenderState;
 import io.waveline.protocol.Placement;
+import io.waveline.protocol.SenderNames;
 import io.waveline.protocol.client.ClusterSeeds;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.EventLoop;
@@ -417,7 +417,8 @@ public final class Sender {
               findUnreachableOwners(current),
               siteLocator.findNearestIndex(current.getNodes()),
               liveWatermarkSource == null ? NO_TIME : liveWatermarkSource.getAsLong(),
-              hasExtendedTimeouts, name);
+              hasExtendedTimeouts,
+              name);
       target.send(lastHeartbeat);
       if (remainingPredecessorHeartbeatCount > 0 && target.getEndpoint().equals(localizer)) {
         remainingPredecessorHeartbeatCount--;

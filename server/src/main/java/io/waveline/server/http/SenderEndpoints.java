@@ -1,8 +1,8 @@
 package io.waveline.server.http;
 
+import io.javalin.config.RoutesConfig;
 import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
-import io.javalin.config.RoutesConfig;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.DeclaredSenders;
 import io.waveline.protocol.SenderNames;

@@ -81,7 +81,11 @@ final class DiscoveryTimer {
   }
 
   private DiscoveryTimer(
-      Scope scope, Trigger historyTrigger, List<SenderDelay> delays, LongSupplier clock, long lastPublishedMs) {
+      Scope scope,
+      Trigger historyTrigger,
+      List<SenderDelay> delays,
+      LongSupplier clock,
+      long lastPublishedMs) {
     this.scope = scope;
     this.clock = clock;
     trigger = historyTrigger;

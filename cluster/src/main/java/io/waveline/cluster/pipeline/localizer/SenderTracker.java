@@ -1,6 +1,5 @@
 package io.waveline.cluster.pipeline.localizer;
 
-import io.waveline.protocol.SenderNames;
 import static io.waveline.protocol.Frame.NO_TIME;
 
 import io.waveline.cluster.pipeline.protocol.SenderDelay;
@@ -8,6 +7,7 @@ import io.waveline.common.Windows;
 import io.waveline.protocol.Frame;
 import io.waveline.protocol.Frame.Heartbeat;
 import io.waveline.protocol.Frame.SenderState;
+import io.waveline.protocol.SenderNames;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -140,18 +140,23 @@ public final class SenderTracker {
         attempt,
         registeredIds,
         senderDelays,
-        new DiscoveryTimer(DiscoveryTimer.Trigger.NONE, senderDelays), new DiscoveryTimer(DiscoveryTimer.Trigger.NONE, List.of()), Set.of());
+        new DiscoveryTimer(DiscoveryTimer.Trigger.NONE, senderDelays),
+        new DiscoveryTimer(DiscoveryTimer.Trigger.NONE, List.of()),
+        Set.of());
   }
 
   /**
    * @param registrations are waited for although they have not been heard in this attempt
-   * @param declaredDiscovery applies while a sender in the live view {@code declaredNames} is absent
+   * @param declaredDiscovery applies while a sender in the live view {@code declaredNames} is
+   *     absent
    */
   SenderTracker(
       long attempt,
       Collection<String> registrations,
       List<SenderDelay> senderDelays,
-      DiscoveryTimer discovery, DiscoveryTimer declaredDiscovery, Set<String> declaredNames) {
+      DiscoveryTimer discovery,
+      DiscoveryTimer declaredDiscovery,
+      Set<String> declaredNames) {
     this.declaredDiscovery = declaredDiscovery;
     this.declaredNames = declaredNames;
     this.attempt = attempt;

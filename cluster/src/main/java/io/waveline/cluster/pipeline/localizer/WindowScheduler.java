@@ -92,8 +92,8 @@ public final class WindowScheduler {
             state.getSenders(),
             RouteFeedTimer.selectSenderDelays(assignment.senderDelays()),
             createDiscoveryTimer(DiscoveryTimer.Scope.UNKNOWN_SENDERS),
- createDiscoveryTimer(DiscoveryTimer.Scope.DECLARED_SENDERS),
- state.getDeclaredSenders().getNames());
+            createDiscoveryTimer(DiscoveryTimer.Scope.DECLARED_SENDERS),
+            state.getDeclaredSenders().getNames());
     this.arrivals = new InputArrivals(services, assignment.attempt());
     this.drains = new DrainTimer(services);
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());

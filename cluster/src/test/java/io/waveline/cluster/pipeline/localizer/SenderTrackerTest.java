@@ -1,6 +1,5 @@
 package io.waveline.cluster.pipeline.localizer;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.pipeline.protocol.SenderDelay;
@@ -9,6 +8,7 @@ import io.waveline.protocol.Frame.Heartbeat;
 import io.waveline.protocol.Frame.SenderState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +44,9 @@ class SenderTrackerTest {
               ATTEMPT,
               List.of("1"),
               delays,
-              new DiscoveryTimer(DiscoveryTimer.Trigger.ANY_INPUT, delays), new DiscoveryTimer(DiscoveryTimer.Trigger.NONE, List.of()), Set.of());
+              new DiscoveryTimer(DiscoveryTimer.Trigger.ANY_INPUT, delays),
+              new DiscoveryTimer(DiscoveryTimer.Trigger.NONE, List.of()),
+              Set.of());
       sendHeartbeat(1, 10_000, SenderState.ACTIVE);
       assertThat(tracker.isDelivered(5_000)).isEqualTo(elapsedMs == DiscoveryTimer.TIMEOUT_MS);
       tracker.advanceDiscovery(1_000, /* hasMajority= */ true);
