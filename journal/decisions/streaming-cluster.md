@@ -2,7 +2,7 @@
 
 32 analyzers of 2 cores unless a row says otherwise, TLS, the full fabric, and a step from 4M to 40M records/s for 80 to 130 s.
 One run each, on the same machines. Times are from the watermark to the commit's proposal, from the
-[debug log](../../docs/internals/architecture.md#debug-log). docs/performance.md has the last runs.
+debug log, which the [stage times](../../docs/internals/architecture.md#stage-times) have since replaced. docs/performance.md has the last runs.
 
 | Commit | Setting | 4M/s | Surge | The limit |
 | --- | --- | --- | --- | --- |

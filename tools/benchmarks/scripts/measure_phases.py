@@ -1,137 +1,154 @@
 #!/usr/bin/env python3
-"""Shows where the time of a window goes on a local cluster that `waveline bench` loads.
+"""Shows what the analyzers' cores did in each stage of the windows of a `waveline bench` run.
 
-usage: measure_phases.py CLUSTER_DIRECTORY SKIPPED_SECONDS SAMPLED_SECONDS
+usage: measure_phases.py sample PID >node-ID.cpu
+       measure_phases.py summarize MEASUREMENT_FILE CPU_FILE...
 
-It samples the states of the analyzers' threads, and then divides the samples by the phases in their
-logs. Start the cluster with this in WAVELINE_JAVA_OPTIONS:
--Dorg.slf4j.simpleLogger.log.io.waveline.cluster.pipeline=debug
+`sample` records the CPU time of an analyzer's threads and of its cores until the process ends.
+`summarize` divides those samples by the stage times in the output of the run's part 0. The
+machines' clocks must agree.
 """
+
+import bisect
 import collections
-import datetime
-import math
+import json
+import os
 import pathlib
-import re
-import statistics
 import sys
 import time
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-SAMPLE_PERIOD_S = 0.02
-LOG_LINE = re.compile(r"(\S+) DEBUG \w+ - window (\d+): (?:\d+ workers )?([a-z]+) \(.*?(\d+) ms")
-ACTIVITIES = ["computing", "collecting garbage", "sending", "on disk", "waiting"]
+SAMPLE_PERIOD_S = 0.1
+ACTIVITY_BY_THREAD_PREFIX = {
+    "node-compute": "computing",
+    "ForkJoinPool": "computing",
+    "GC Thread": "gc",
+    "VM Thread": "gc",
+    "C1 Compiler": "jit",
+    "C2 Compiler": "jit",
+    "node-loop": "sending",
+    "node-io": "disk",
+}
+ACTIVITIES = ["computing", "gc", "jit", "sending", "disk", "waiting"]
 
 
-class Sample(NamedTuple):
-    time_s: float
-    activity: str
+class Series(NamedTuple):
+    times_s: list[float]
+    ticks: list[dict[str, int]]
 
 
-class Phase(NamedTuple):
-    name: str
+class Span(NamedTuple):
+    node_id: int
     start_s: float
-    end_s_by_node: dict[int, float]
+    end_s: float
 
 
-def read_activity(pid: int) -> str:
-    """Returns the first of ACTIVITIES that a runnable or blocked thread of the process has."""
-    activities = {"waiting"}
+def read_thread_ticks(pid: int) -> dict[str, tuple[str, int]]:
+    """Returns the activity and the CPU ticks of each live thread that has one, by thread id."""
+    ticks = {}
     for task in pathlib.Path(f"/proc/{pid}/task").iterdir():
         try:
-            name, _, fields = (task / "stat").read_text().partition("(")[2].rpartition(") ")
+            name, _, text = (task / "stat").read_text().partition("(")[2].rpartition(") ")
         except (FileNotFoundError, ProcessLookupError):
             continue
-        if fields[0] not in "RD":
-            continue
-        if name.startswith(("node-compute", "ForkJoinPool")):
-            activities.add("computing")
-        elif name.startswith(("GC Thread", "VM Thread")):
-            activities.add("collecting garbage")
-        elif name.startswith("node-loop"):
-            activities.add("sending")
-        elif name.startswith("node-io"):
-            activities.add("on disk")
-    return min(activities, key=ACTIVITIES.index)
+        for prefix, activity in ACTIVITY_BY_THREAD_PREFIX.items():
+            if name.startswith(prefix):
+                ticks[task.name] = activity, sum(map(int, text.split()[11:13]))
+    return ticks
 
 
-def read_windows(nodes: list[pathlib.Path]) -> dict[float, list[Phase]]:
-    """Returns the phases of each window whose two rounds ran once, by the time of its freezing."""
-    events: dict[str, dict[tuple[str, int], list[float]]] = {}
-    frozen_s: dict[str, tuple[float, int]] = {}
-    for node, directory in enumerate(nodes):
-        for match in LOG_LINE.finditer((directory / "log").read_text()):
-            text, window, stage, age_ms = match.groups()
-            time_s = datetime.datetime.fromisoformat(text).timestamp()
-            events.setdefault(window, collections.defaultdict(list))[stage, node].append(time_s)
-            if stage == "proposal":
-                frozen_s[window] = (time_s - int(age_ms) / 1000, node)
-    windows = {}
-    for window, (start_s, localizer) in frozen_s.items():
-        times = events[window]
-        answers = {node: value for (stage, node), value in times.items() if stage == "answered"}
-        if any(len(value) != 2 for value in [times["query", localizer], *answers.values()]):
-            continue
-        ends = [
-            ("counts", {node: value[0] for node, value in answers.items()}),
-            ("candidates", {localizer: times["query", localizer][1]}),
-            ("evidence", {node: value[1] for node, value in answers.items()}),
-            ("conclusion", {localizer: times["result", localizer][0]}),
-            ("storage", {localizer: times["proposal", localizer][0]}),
-        ]
-        starts = [start_s] + [max(end.values()) for _, end in ends]
-        windows[start_s] = [Phase(name, start, end) for (name, end), start in zip(ends, starts)]
-    return windows
+def read_core_ticks(pid: int) -> collections.Counter[str]:
+    """Returns the total and the idle ticks of the cores on which the process may run."""
+    core_names = {f"cpu{index}" for index in os.sched_getaffinity(pid)}
+    ticks: collections.Counter[str] = collections.Counter()
+    for name, *fields in map(str.split, pathlib.Path("/proc/stat").read_text().splitlines()):
+        if name in core_names:
+            ticks["total"] += sum(map(int, fields[:8]))
+            ticks["waiting"] += sum(map(int, fields[3:5]))
+    return ticks
 
 
-def find_end_s(phase: Phase, share: float) -> float:
-    """Returns the time by which that share of the phase's nodes had finished."""
-    ends = sorted(phase.end_s_by_node.values())
-    return ends[math.ceil(share * len(ends)) - 1]
+def sample_process(pid: int) -> None:
+    # A thread that has ended keeps its last reading, so that no sum falls.
+    ticks_by_thread: dict[str, tuple[str, int]] = {}
+    while True:
+        try:
+            ticks_by_thread |= read_thread_ticks(pid)
+            ticks = read_core_ticks(pid)
+        except (FileNotFoundError, ProcessLookupError):
+            return
+        for activity, tick_count in ticks_by_thread.values():
+            ticks[activity] += tick_count
+        print(json.dumps([round(time.time(), 3), ticks]), flush=True)
+        time.sleep(SAMPLE_PERIOD_S)
 
 
-def print_phase(phases: list[Phase], samples: list[list[Sample]]) -> None:
-    durations_ms = [
-        round(1000 * statistics.median(find_end_s(run, share) - run.start_s for run in phases))
-        for share in (0.5, 0.9, 1)
-    ]
-    print(f"{phases[0].name}: median ms to 50%, 90% and all of its nodes: {durations_ms}")
-    for role, is_member in ("its nodes", True), ("the others", False):
-        counts = collections.Counter(
-            sample.activity
-            for phase in phases
-            for node, node_samples in enumerate(samples)
-            if (node in phase.end_s_by_node) == is_member
-            for end_s in [find_end_s(phase, 0.9)]
-            for sample in node_samples
-            if phase.start_s <= sample.time_s < end_s
+def read_series(path: pathlib.Path) -> Series:
+    rows = [json.loads(line) for line in path.read_text().splitlines() if line.endswith("]")]
+    return Series([row[0] for row in rows], [row[1] for row in rows])
+
+
+def interpolate_ticks(series: Series, name: str, time_s: float) -> float:
+    index = min(max(bisect.bisect(series.times_s, time_s), 1), len(series.times_s) - 1)
+    before_s, after_s = series.times_s[index - 1], series.times_s[index]
+    before, after = series.ticks[index - 1].get(name, 0), series.ticks[index].get(name, 0)
+    return before + (after - before) * min(max((time_s - before_s) / (after_s - before_s), 0), 1)
+
+
+def format_shares(spans: list[Span], series_by_node: dict[int, Series]) -> str:
+    """Returns the share of each activity, and last that of everything else on those cores."""
+    total, *ticks = (
+        sum(
+            interpolate_ticks(series_by_node[span.node_id], name, span.end_s)
+            - interpolate_ticks(series_by_node[span.node_id], name, span.start_s)
+            for span in spans
         )
-        shares = [f"{name} {count / counts.total():.0%}" for name, count in counts.most_common()]
-        print(f"  {role}, {counts.total()} samples: {', '.join(shares)}")
-    last_nodes = collections.Counter(
-        max(phase.end_s_by_node, key=phase.end_s_by_node.__getitem__) for phase in phases
+        for name in ["total", *ACTIVITIES]
     )
-    print(f"  times that a node was last: {dict(last_nodes)}")
+    ticks.append(max(0, total - sum(ticks)))
+    return "".join(f"{value / total:10.0%}" for value in ticks) if total > 0 else ""
+
+
+def print_phase(timings: list[dict[str, Any]], series_by_node: dict[int, Series]) -> None:
+    spans: dict[tuple[str, str], list[Span]] = collections.defaultdict(list)
+    for timing in timings:
+        start_s = timing["watermark_time_ms"] / 1000
+        for stage in timing["stages"]:
+            end_s = start_s + stage.get("ninety_percent_done_ms", stage["duration_ms"]) / 1000
+            for node_id in series_by_node:
+                role = "localizer" if node_id == timing["localizer_id"] else "others"
+                spans[stage["name"], role].append(Span(node_id, start_s, end_s))
+            start_s += stage["duration_ms"] / 1000
+    first_s = timings[0]["watermark_time_ms"] / 1000
+    spans["whole phase", "all"] = [Span(node_id, first_s, start_s) for node_id in series_by_node]
+    print(" " * 26 + "".join(f"{name:>10}" for name in [*ACTIVITIES, "other"]))
+    for (name, role), stage_spans in spans.items():
+        if shares := format_shares(stage_spans, series_by_node):
+            print(f"{name:16}{role:10}{shares}")
+
+
+def summarize_run(measurement_path: pathlib.Path, cpu_paths: list[pathlib.Path]) -> None:
+    measurement = json.loads(measurement_path.read_text())
+    series_by_node = {int(path.stem.removeprefix("node-")): read_series(path) for path in cpu_paths}
+    for phase in (usage["phase"] for usage in measurement["phases"]):
+        timings = [
+            timing
+            for timing in measurement["timings"]
+            if phase["start_ms"] <= timing["start_ms"] < phase["end_ms"] and timing["step_ms"] > 0
+        ]
+        if timings:
+            print(f"\nCores, {phase['name']}, until 90% of a stage's nodes had finished:")
+            print_phase(timings, series_by_node)
 
 
 def main() -> None:
-    nodes = sorted(pathlib.Path(sys.argv[1]).glob("node-*"))
-    pids = [int((node / "pid").read_text()) for node in nodes]
-    time.sleep(float(sys.argv[2]))
-    start_s = time.time()
-    end_s = start_s + float(sys.argv[3])
-    samples: list[list[Sample]] = [[] for _ in pids]
-    while time.time() < end_s:
-        for pid, node_samples in zip(pids, samples):
-            node_samples.append(Sample(time.time(), read_activity(pid)))
-        time.sleep(SAMPLE_PERIOD_S)
-    windows = [
-        phases
-        for frozen_s, phases in read_windows(nodes).items()
-        if frozen_s >= start_s and find_end_s(phases[-1], 1) <= end_s
-    ]
-    print(f"{len(windows)} windows")
-    for phases in zip(*windows):
-        print_phase(list(phases), samples)
+    match sys.argv[1:]:
+        case ["sample", pid]:
+            sample_process(int(pid))
+        case ["summarize", measurement_file, *cpu_files]:
+            summarize_run(pathlib.Path(measurement_file), list(map(pathlib.Path, cpu_files)))
+        case _:
+            sys.exit(__doc__)
 
 
 if __name__ == "__main__":

@@ -8,7 +8,6 @@ import java.io.InterruptedIOException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,18 +18,23 @@ final class GeneratedSource implements DatagramSource {
   /** Bounds how long a sparse stream waits for its block to fill. */
   private static final long MAX_BLOCK_SPAN_US = 1_000_000;
 
+  /** Follows the reader's progress. */
+  interface ReadListener {
+    /** {@code isStarved} tells whether the reader had to wait for the block that starts then. */
+    void onBlockRead(long captureTimeUs, boolean isStarved);
+  }
+
   private final DatagramSource source;
   private final BlockingQueue<DatagramBlock> filledBlocks;
   private final BlockingQueue<DatagramBlock> emptyBlocks;
   private final CountDownLatch prefilled = new CountDownLatch(1);
-  private final LongConsumer onBlockRead;
+  private final ReadListener listener;
   private DatagramBlock block = new DatagramBlock();
   private volatile long starvedNs;
 
-  /** {@code onBlockRead} receives the capture time that the reader has reached. */
-  GeneratedSource(DatagramSource source, long lookaheadBytes, LongConsumer onBlockRead) {
+  GeneratedSource(DatagramSource source, long lookaheadBytes, ReadListener listener) {
     this.source = source;
-    this.onBlockRead = onBlockRead;
+    this.listener = listener;
     int blockCount = Math.clamp(lookaheadBytes / DatagramBlock.CAPACITY_BYTES, 2, 1 << 20);
     filledBlocks = new ArrayBlockingQueue<>(blockCount);
     emptyBlocks = new ArrayBlockingQueue<>(blockCount);
@@ -73,9 +77,8 @@ final class GeneratedSource implements DatagramSource {
   public @Nullable Datagram readNext() throws IOException {
     Datagram datagram = block.readNext();
     while (datagram == null && block.getEndUs() != Long.MAX_VALUE) {
-      if (block.getEndUs() > 0) {
-        onBlockRead.accept(block.getEndUs());
-      }
+      long reachedUs = block.getEndUs();
+      boolean isStarved = filledBlocks.isEmpty();
       var _ = emptyBlocks.offer(block);
       long startNs = System.nanoTime();
       try {
@@ -85,6 +88,9 @@ final class GeneratedSource implements DatagramSource {
         throw new InterruptedIOException("interrupted while waiting for the generator");
       }
       starvedNs += System.nanoTime() - startNs;
+      if (reachedUs > 0) {
+        listener.onBlockRead(reachedUs, isStarved);
+      }
       datagram = block.readNext();
     }
     return datagram;

@@ -221,10 +221,18 @@ public final class LoadRun {
             .toList(),
         simulation.getFaults().stream()
             .filter(fault -> fault.getStartMs() < simulation.getEndMs())
-            .map(fault -> new Fault(fault.getLinkId(), fault.getStartMs(), fault.getEndMs()))
+            .map(
+                fault ->
+                    new Fault(
+                        fault.getLinkId(),
+                        fault.getStartMs(),
+                        fault.getEndMs(),
+                        simulation.listUnreportedMemberIds(fault.link())))
             .toList(),
         results.windows(),
-        results.alarms());
+        results.alarms(),
+        results.advisories(),
+        results.timings());
   }
 
   private PhaseUsage createUsage(int phaseIndex, Sample before, Sample after) {
@@ -242,6 +250,7 @@ public final class LoadRun {
                 .orElse(0)
             / 1e9,
         recorder.getMaxSendDelayMs(phaseIndex),
+        recorder.getMaxGeneratorLagMs(phaseIndex),
         recorder.encodeAckLatencies(phaseIndex),
         after.nodes());
   }

@@ -5,6 +5,8 @@ import io.waveline.benchmarks.Workload.Phase;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
 import io.waveline.protocol.sender.OutcomeCounts.Count;
+import io.waveline.server.views.WindowTimes;
+import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
 import io.waveline.window.verdict.WindowLine;
 import java.io.IOException;
@@ -15,8 +17,8 @@ import java.util.Map;
 import tools.jackson.core.JacksonException;
 
 /**
- * The raw result of one load process. Only part 0 observes the cluster and lists windows, alarms
- * and nodes; {@link Report} combines all parts.
+ * The raw result of one load process. Only part 0 observes the cluster and lists windows, events,
+ * timings and nodes; {@link Report} combines all parts.
  *
  * @param deliveredCounts by window, the distinct records that this part sent
  */
@@ -30,8 +32,10 @@ public record Measurement(
     List<PhaseUsage> phases,
     List<Fault> faults,
     List<WindowLine> windows,
-    List<AlarmEvent> alarms) {
-  static final int VERSION = 2;
+    List<AlarmEvent> alarms,
+    List<AdvisoryEvent> advisories,
+    List<WindowTimes> timings) {
+  static final int VERSION = 3;
 
   /**
    * What was used between the publication of the window before a phase and of its last window.
@@ -39,6 +43,7 @@ public record Measurement(
    * @param senderCpuSeconds the process's CPU time except the generator threads'; it includes the
    *     garbage collection and compilation that the generator causes
    * @param starvedSeconds the longest time that one load partition waited for its generator
+   * @param maxGeneratorLagMs how late a datagram was for which a sender had to wait
    * @param ackLatenciesMs an encoded HdrHistogram
    */
   record PhaseUsage(
@@ -48,10 +53,16 @@ public record Measurement(
       double generatorCpuSeconds,
       double starvedSeconds,
       long maxSendDelayMs,
+      long maxGeneratorLagMs,
       byte[] ackLatenciesMs,
       List<NodeUsage> nodes) {}
 
-  record Fault(String link, long startMs, long endMs) {}
+  /**
+   * An injected fault.
+   *
+   * @param unreportedMembers the cables of the link's bundle if no record tells them apart, or none
+   */
+  record Fault(String link, long startMs, long endMs, List<String> unreportedMembers) {}
 
   public static Measurement read(Path file) throws IOException {
     try {

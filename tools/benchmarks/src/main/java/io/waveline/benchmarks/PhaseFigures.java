@@ -4,6 +4,8 @@ import io.waveline.benchmarks.ClusterMonitor.NodeUsage;
 import io.waveline.benchmarks.Measurement.PhaseUsage;
 import io.waveline.benchmarks.Workload.Phase;
 import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.server.views.StageSummary;
+import io.waveline.server.views.WindowTimes;
 import io.waveline.window.verdict.WindowLine;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -26,6 +29,7 @@ final class PhaseFigures {
   private final List<PhaseUsage> observedUsage;
   private final List<PhaseUsage> senderUsage;
   private final List<WindowLine> windows;
+  private final List<WindowTimes> timings;
   private final Map<String, Double> figures = new LinkedHashMap<>();
 
   private PhaseFigures(List<Measurement> parts, int fromIndex, int toIndex) {
@@ -40,17 +44,22 @@ final class PhaseFigures {
             observedUsage.getLast().phase().endMs());
     windows =
         observer.windows().stream().filter(window -> span.contains(window.startMs())).toList();
+    timings =
+        observer.timings().stream()
+            .filter(timing -> span.contains(timing.startMs()) && timing.stepMs() > 0)
+            .toList();
   }
 
   /** {@code parts} are in order, and {@code toIndex} is exclusive. */
-  static Map<String, Double> compute(List<Measurement> parts, int fromIndex, int toIndex) {
+  static Report.Column computeColumn(
+      String name, List<Measurement> parts, int fromIndex, int toIndex) {
     PhaseFigures result = new PhaseFigures(parts, fromIndex, toIndex);
     result.addUsageFigures();
     if (result.observer.schedule().isPaced()) {
       result.addLatencyFigures();
     }
     result.figures.values().removeIf(value -> !Double.isFinite(value));
-    return result.figures;
+    return new Report.Column(name, result.figures, StageSummary.summarizeWindows(result.timings));
   }
 
   private void addUsageFigures() {
@@ -61,6 +70,13 @@ final class PhaseFigures {
     double generatorCpu = mapSenders(PhaseUsage::generatorCpuSeconds).sum();
     int nodeCount = observedUsage.getFirst().nodes().size();
     figures.put("records", recordCount);
+    figures.put(
+        "skipped_windows",
+        (double) windows.stream().filter(window -> window.skipped() != null).count());
+    figures.put(
+        "attempts", (double) timings.stream().mapToLong(WindowTimes::attempt).distinct().count());
+    figures.put("step_mean_s", computeMeanS(WindowTimes::stepMs));
+    figures.put("owner_work_mean_s", computeMeanS(WindowTimes::ownerWorkMs));
     figures.put("seconds", seconds);
     figures.put("records_per_second", recordCount / seconds);
     figures.put("records_per_cpu_second", recordCount / (senderCpu + analyzerCpu));
@@ -91,6 +107,9 @@ final class PhaseFigures {
 
   private void addLatencyFigures() {
     figures.put(
+        "generator_lag_max_s",
+        mapSenders(usage -> usage.maxGeneratorLagMs() / 1e3).max().orElse(0));
+    figures.put(
         "send_delay_max_s", mapSenders(usage -> usage.maxSendDelayMs() / 1e3).max().orElse(0));
     Histogram acknowledgements = new Histogram(3);
     senderUsage.forEach(
@@ -120,6 +139,10 @@ final class PhaseFigures {
       figures.put(name + "_p50_s", valuesMs.getValueAtPercentile(50) / 1e3);
       figures.put(name + "_p99_s", valuesMs.getValueAtPercentile(99) / 1e3);
     }
+  }
+
+  private double computeMeanS(ToLongFunction<WindowTimes> durationMs) {
+    return timings.stream().mapToLong(durationMs).average().orElse(Double.NaN) / 1e3;
   }
 
   private double findMaxNodeSum(ToDoubleFunction<NodeUsage> figure) {

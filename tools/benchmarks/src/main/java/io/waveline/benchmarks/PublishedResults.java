@@ -2,7 +2,10 @@ package io.waveline.benchmarks;
 
 import io.waveline.common.Windows;
 import io.waveline.protocol.client.ClusterClient;
+import io.waveline.server.views.WindowTimes;
+import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.FeedEvent;
 import io.waveline.window.verdict.WindowLine;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,9 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The windows and alarm events of a run. */
-record PublishedResults(List<WindowLine> windows, List<AlarmEvent> alarms) {
-  static final PublishedResults NONE = new PublishedResults(List.of(), List.of());
+/** The windows, events and stage times of a run. */
+record PublishedResults(
+    List<WindowLine> windows,
+    List<AlarmEvent> alarms,
+    List<AdvisoryEvent> advisories,
+    List<WindowTimes> timings) {
+  static final PublishedResults NONE =
+      new PublishedResults(List.of(), List.of(), List.of(), List.of());
 
   private static final int PAGE_SIZE = 1_000;
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -34,7 +42,12 @@ record PublishedResults(List<WindowLine> windows, List<AlarmEvent> alarms) {
           ClusterClient.open(String.join(",", urls), client.getCredentials())) {
         List<WindowLine> windows = readWindows(reader, startMs, endMs);
         if (isLastAttempt || (!windows.isEmpty() && windows.getLast().endMs() >= endMs)) {
-          return new PublishedResults(windows, readAlarms(reader, startMs));
+          return new PublishedResults(
+              windows,
+              readEvents(reader, "alarms", AlarmEvent.class, startMs),
+              readEvents(reader, "advisories", AdvisoryEvent.class, startMs),
+              reader.getJsonLines(
+                  "/api/v1/timings?from_ms=" + startMs + "&to_ms=" + endMs, WindowTimes.class));
         }
       } catch (IOException failure) {
         if (isLastAttempt) {
@@ -58,17 +71,14 @@ record PublishedResults(List<WindowLine> windows, List<AlarmEvent> alarms) {
     return windows;
   }
 
-  private static List<AlarmEvent> readAlarms(ClusterClient client, long startMs)
-      throws IOException {
-    List<AlarmEvent> alarms = new ArrayList<>();
-    List<AlarmEvent> page;
+  private static <T extends FeedEvent> List<T> readEvents(
+      ClusterClient client, String feed, Class<T> type, long startMs) throws IOException {
+    List<T> events = new ArrayList<>();
+    List<T> page;
     do {
-      page =
-          client.getJsonLines(
-              "/api/v1/alarms?after="
-                  + (alarms.isEmpty() ? Long.valueOf(0) : alarms.getLast().offset()),
-              AlarmEvent.class);
-    } while (alarms.addAll(page));
-    return alarms.stream().filter(alarm -> alarm.window().startMs() >= startMs).toList();
+      Long offset = events.isEmpty() ? Long.valueOf(0) : events.getLast().offset();
+      page = client.getJsonLines("/api/v1/" + feed + "?after=" + offset, type);
+    } while (events.addAll(page));
+    return events.stream().filter(event -> event.window().startMs() >= startMs).toList();
   }
 }

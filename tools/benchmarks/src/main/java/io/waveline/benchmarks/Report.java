@@ -4,7 +4,11 @@ import io.waveline.benchmarks.Measurement.Fault;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Windows;
 import io.waveline.protocol.sender.OutcomeCounts;
+import io.waveline.server.views.StageSummary;
+import io.waveline.window.verdict.AdvisoryCause;
+import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.FeedEvent;
 import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,17 +33,22 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
   /** A fault that was seen for less than this may go unnamed without failing the run. */
   private static final long MIN_FAULT_SPAN_MS = 60_000;
 
-  /** The figures of one phase. */
-  public record Column(String name, Map<String, Double> figures) {}
+  /** The figures of one phase, and the stages of its analyzed windows. */
+  public record Column(String name, Map<String, Double> figures, List<StageSummary> stages) {}
 
   /**
    * How long after its onset a fault was named, if it was.
    *
-   * @param windowEndS in simulated time, to the end of the alarm's window
+   * @param namedBy {@code alarm} or {@code link_set}
+   * @param windowEndS in simulated time, to the end of the event's window
    * @param publishedS by the wall clock; null without pacing
    */
   public record FaultResult(
-      String link, double onsetS, @Nullable Double windowEndS, @Nullable Double publishedS) {}
+      String link,
+      double onsetS,
+      @Nullable String namedBy,
+      @Nullable Double windowEndS,
+      @Nullable Double publishedS) {}
 
   /** Combines the measurements of all parts of one run, given in any order. */
   public static Report create(List<Measurement> measurements) {
@@ -60,11 +70,10 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
     List<Column> columns = new ArrayList<>();
     for (int index = 0; index < observer.phases().size(); index++) {
       columns.add(
-          new Column(
-              observer.phases().get(index).phase().name(),
-              PhaseFigures.compute(parts, index, index + 1)));
+          PhaseFigures.computeColumn(
+              observer.phases().get(index).phase().name(), parts, index, index + 1));
     }
-    columns.add(new Column("all", PhaseFigures.compute(parts, 0, observer.phases().size())));
+    columns.add(PhaseFigures.computeColumn("all", parts, 0, observer.phases().size()));
     List<String> failures = new ArrayList<>();
     checkRecordCounts(parts, failures);
     return new Report(columns, checkAlarms(observer, failures), failures);
@@ -79,17 +88,32 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
           column -> text.append("%15s".formatted(formatNumber(column.figures().get(name)))));
     }
     text.append('\n');
+    phases.forEach(column -> appendStages(text, column));
     for (FaultResult fault : faults) {
       text.append("%nfault on %s at %.0f s: ".formatted(fault.link(), fault.onsetS()));
       text.append(
           fault.windowEndS() == null
               ? "not named"
-              : "named in the window ending %s s after onset, published %s s after onset"
-                  .formatted(formatNumber(fault.windowEndS()), formatNumber(fault.publishedS())));
+              : "named by %s in the window ending %s s after onset, published %s s after onset"
+                  .formatted(
+                      fault.namedBy(),
+                      formatNumber(fault.windowEndS()),
+                      formatNumber(fault.publishedS())));
     }
     failures.forEach(failure -> text.append("\nFAILED: ").append(failure));
     return text.append(failures.isEmpty() ? "\nRecord counts and alarms are correct." : "")
         .toString();
+  }
+
+  private static void appendStages(StringBuilder text, Column column) {
+    if (column.stages().isEmpty()) {
+      return;
+    }
+    text.append("\nStages, ").append(column.name()).append(":\n");
+    Stream.concat(
+            Stream.of(StageSummary.HEADER), column.stages().stream().map(StageSummary::formatCells))
+        .map(cells -> "%-16s%8s%9s%9s%11s%9s%8s  %s".formatted(cells.toArray()))
+        .forEach(line -> text.append(line.stripTrailing()).append('\n'));
   }
 
   private static void checkRecordCounts(List<Measurement> parts, List<String> failures) {
@@ -136,11 +160,14 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
     Schedule schedule = observer.schedule();
     List<FaultResult> results = new ArrayList<>();
     for (Fault fault : observer.faults()) {
-      Optional<AlarmEvent> first =
-          raised.stream().filter(alarm -> isExplainedBy(alarm, fault)).findFirst();
+      Optional<FeedEvent> first =
+          Stream.<FeedEvent>concat(
+                  raised.stream().filter(alarm -> isExplainedBy(alarm, fault)),
+                  observer.advisories().stream().filter(advisory -> namesBundle(advisory, fault)))
+              .min(Comparator.comparingLong(event -> event.window().endMs()));
       if (Math.min(endMs, fault.endMs()) - fault.startMs() >= MIN_FAULT_SPAN_MS
           && first
-              .filter(alarm -> alarm.window().endMs() - fault.startMs() <= ALARM_DEADLINE_MS)
+              .filter(event -> event.window().endMs() - fault.startMs() <= ALARM_DEADLINE_MS)
               .isEmpty()) {
         failures.add("the fault on " + fault.link() + " was not named in time");
       }
@@ -148,13 +175,14 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
           new FaultResult(
               fault.link(),
               (fault.startMs() - schedule.simulatedStartMs()) / 1e3,
-              first.map(alarm -> (alarm.window().endMs() - fault.startMs()) / 1e3).orElse(null),
+              first.map(event -> event instanceof AlarmEvent ? "alarm" : "link_set").orElse(null),
+              first.map(event -> (event.window().endMs() - fault.startMs()) / 1e3).orElse(null),
               first
                   .filter(_ -> schedule.isPaced())
                   .map(
-                      alarm ->
+                      event ->
                           schedule.computeDelayMs(
-                                  fault.startMs(), Objects.requireNonNull(alarm.publishedMs()))
+                                  fault.startMs(), Objects.requireNonNull(event.publishedMs()))
                               / 1e3)
                   .orElse(null)));
     }
@@ -162,9 +190,21 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
   }
 
   private static boolean isExplainedBy(AlarmEvent alarm, Fault fault) {
-    return alarm.link().equals(fault.link())
-        && fault.startMs() < alarm.window().endMs()
-        && fault.endMs() > alarm.window().endMs() - ALARM_DEADLINE_MS;
+    return alarm.link().equals(fault.link()) && followsFault(alarm, fault);
+  }
+
+  /** The members of a bundle that no record tells apart are the most exact answer possible. */
+  private static boolean namesBundle(AdvisoryEvent advisory, Fault fault) {
+    return advisory.type() == AlarmEvent.Type.RAISED
+        && advisory.cause() == AdvisoryCause.LINK_SET
+        && advisory.links().contains(fault.link())
+        && fault.unreportedMembers().containsAll(advisory.links())
+        && followsFault(advisory, fault);
+  }
+
+  private static boolean followsFault(FeedEvent event, Fault fault) {
+    return fault.startMs() < event.window().endMs()
+        && fault.endMs() > event.window().endMs() - ALARM_DEADLINE_MS;
   }
 
   private static String formatNumber(@Nullable Double value) {

@@ -15,6 +15,7 @@ final class SenderRecorder {
   private final List<Phase> phases;
   private final List<Histogram> ackLatenciesMs;
   private final long[] maxSendDelaysMs;
+  private final long[] maxGeneratorLagsMs;
   private final OutcomeCounts counts = new OutcomeCounts();
   private volatile Schedule schedule = new Schedule(0, 0, 0);
   private long committedMs = Frame.NO_TIME;
@@ -23,6 +24,7 @@ final class SenderRecorder {
     this.phases = phases;
     ackLatenciesMs = phases.stream().map(_ -> new Histogram(3)).toList();
     maxSendDelaysMs = new long[phases.size()];
+    maxGeneratorLagsMs = new long[phases.size()];
   }
 
   void setSchedule(Schedule schedule) {
@@ -48,11 +50,14 @@ final class SenderRecorder {
     }
   }
 
-  synchronized void recordSendTime(long captureTimeUs) {
+  synchronized void recordSendTime(long captureTimeUs, boolean isStarved) {
     if (schedule.isPaced()) {
       int phaseIndex = findPhase(captureTimeUs / 1000);
       long delayMs = schedule.computeDelayMs(captureTimeUs / 1000, System.currentTimeMillis());
       maxSendDelaysMs[phaseIndex] = Math.max(maxSendDelaysMs[phaseIndex], delayMs);
+      if (isStarved) {
+        maxGeneratorLagsMs[phaseIndex] = Math.max(maxGeneratorLagsMs[phaseIndex], delayMs);
+      }
     }
   }
 
@@ -72,6 +77,10 @@ final class SenderRecorder {
 
   synchronized long getMaxSendDelayMs(int phaseIndex) {
     return maxSendDelaysMs[phaseIndex];
+  }
+
+  synchronized long getMaxGeneratorLagMs(int phaseIndex) {
+    return maxGeneratorLagsMs[phaseIndex];
   }
 
   synchronized byte[] encodeAckLatencies(int phaseIndex) {

@@ -49,7 +49,7 @@ public final class UdpLoad {
             simulation.getStartMs(),
             simulation.getEndMs(),
             new DeliveryCounter(recordCount));
-    GeneratedSource source = new GeneratedSource(simulated, 256 << 20, _ -> {});
+    GeneratedSource source = new GeneratedSource(simulated, 256 << 20, (_, _) -> {});
     new TaskGroup("generator").start(source::generate);
     long datagramCount = 0;
     long maxDelayMs = 0;

@@ -181,6 +181,27 @@ public final class Simulation {
     return traffic.getSampling().interval() * (hasDisjointSamples() ? 2 : 1);
   }
 
+  /**
+   * Returns the ids of all cables in the bundle of {@code link} if no record names the member that
+   * it took, and otherwise nothing.
+   */
+  public List<String> listUnreportedMemberIds(int link) {
+    Switch upper = network.getUpperSwitch(link);
+    boolean hasExporter =
+        isExporter(upper.index)
+            || (!network.isHostLink(link) && isExporter(network.getLowerSwitch(link).index));
+    if (network.getBundleSize(link) == 1
+        || (hasExporter && network.spec.cabling().reportsMembers())) {
+      return List.of();
+    }
+    return network
+        .listCables(2 * link)
+        .map(directedLink -> directedLink / 2)
+        .filter(cable -> network.getUpperSwitch(cable).index == upper.index)
+        .mapToObj(ClosNetwork::getLinkId)
+        .toList();
+  }
+
   boolean isExporter(int switchIndex) {
     return network.getSwitch(switchIndex).isRackSwitch() || scenario.export().everyHop();
   }
