@@ -8,7 +8,7 @@ public enum Stage {
   /** Links that enter or stay on the watchlist. */
   CANDIDATES(20_000_000),
   /** The pairs of a fetched outlier and a candidate that it may cross. */
-  EVIDENCE(100_000_000),
+  EVIDENCE(150_000_000),
   /** The fits that select the causes. They run on one thread. */
   SELECTION(50_000_000),
   /** The fits of alternative links in place of a candidate. */
@@ -17,7 +17,9 @@ public enum Stage {
   SIBLINGS(100_000_000),
   /** The flows that are added to the samples of suspects. */
   SAMPLES(100_000_000),
-  /** The fits of competing causes to those samples. */
+  /** The suspects whose location is checked and decided. They are decided on one thread. */
+  DECISIONS(100_000_000),
+  /** The fits of competing causes to the samples. */
   ATTRIBUTION(400_000_000),
   /** The links whose port counters, missing traffic or cable shares are tested. */
   SWITCH_EVIDENCE(50_000_000),
@@ -25,8 +27,10 @@ public enum Stage {
   SAMPLED_LOSS(100_000_000),
   /** The fits of links and switches to packet deficits. */
   DEFICITS(50_000_000),
+  /** The drain advice for new alarms and explained links. It runs on one thread. */
+  DRAIN_ADVICE(50_000_000),
   /** The explanations of links in the verdict. */
-  REPORTS(20_000_000);
+  REPORTS(50_000_000);
 
   public final long maxOperationCount;
 

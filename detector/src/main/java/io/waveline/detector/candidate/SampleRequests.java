@@ -1,5 +1,7 @@
 package io.waveline.detector.candidate;
 
+import io.waveline.detector.budget.FairOrder;
+import io.waveline.detector.budget.Stage;
 import io.waveline.detector.localization.Cells;
 import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.observation.Observation;
@@ -51,17 +53,21 @@ final class SampleRequests {
             .filter(entry -> entry.getValue() >= MIN_SAMPLED_SCORE)
             .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
             .toList();
-    List<Integer> links = new ArrayList<>();
+    List<Integer> eligibleLinks = new ArrayList<>();
     int hostCount = 0;
     for (Map.Entry<Integer, Double> rank : ranks) {
       boolean isWeakHost =
           topology.isHostLink(rank.getKey())
               && ++hostCount > FULL_SAMPLE_COUNT
               && rank.getValue() < Hypotheses.computeThreshold(topology);
-      if (!isWeakHost && links.size() < MAX_SAMPLE_COUNT) {
-        links.add(rank.getKey());
+      if (!isWeakHost) {
+        eligibleLinks.add(rank.getKey());
       }
     }
+    List<Integer> links =
+        new ArrayList<>(
+            FairOrder.selectItems(eligibleLinks, MAX_SAMPLE_COUNT, link -> link, topology));
+    observation.budget().addDeferredTasks(Stage.SAMPLES, eligibleLinks.size() - links.size());
     // Alarms are reviewed, and hosts audited, only with samples that no suspect needs.
     candidates.stream()
         .filter(

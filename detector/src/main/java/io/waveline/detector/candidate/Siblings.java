@@ -3,7 +3,8 @@ package io.waveline.detector.candidate;
 import static io.waveline.detector.rounds.LinkCounts.CHANNEL_COUNT;
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
-import io.waveline.detector.attribution.sample.LinkSample;
+import io.waveline.detector.budget.FairOrder;
+import io.waveline.detector.budget.Stage;
 import io.waveline.detector.localization.Cells;
 import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.WindowEvidence;
@@ -24,7 +25,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -73,10 +77,20 @@ public final class Siblings {
   /** A sample of this many links decides the vote of a larger group, which bounds its cost. */
   static final int MAX_GROUP_SIZE = 1024;
 
+  // The operations of testing one sibling, and of reading one of its overlaps.
+  private static final int SIBLING_COST = 100;
+  private static final int OVERLAP_COST = 4;
+
   private final Watchlist watchlist;
   private final Observation observation;
   private final Topology topology;
   private final BitSet failingSwitches = new BitSet();
+  private final BitSet alarmedLinks = new BitSet();
+
+  /** The candidates whose siblings are tested in this window. */
+  private final BitSet admittedLinks = new BitSet();
+
+  private final Map<SwitchSide, SwitchCounts> countsBySide = new ConcurrentHashMap<>();
 
   /** By band: this window's share of outliers, those of all causes included. */
   private final double[] fabricRates = new double[BAND_COUNT];
@@ -93,8 +107,19 @@ public final class Siblings {
   private final Int2ObjectOpenHashMap<ImpairmentProfile> profileByLink =
       new Int2ObjectOpenHashMap<>();
 
-  /** By cell of another link: the outliers that {@code cause} explains. */
-  private record Overlap(int causeLink, WindowEvidence cause, float[] counts) {}
+  /**
+   * The outliers of another link that a cause explains.
+   *
+   * @param highestRates by first band: the result of {@link #getHighestRate} for the cause
+   * @param counts by cell
+   */
+  private record Overlap(int causeLink, double[] highestRates, float[] counts) {}
+
+  /** The links of a switch, in the directions that {@link #listSiblings} gives them. */
+  private record SwitchSide(int device, int end, int neighborTier) {}
+
+  /** By cell: the sums over {@code links}, which are those of a switch that have no alarm. */
+  private record SwitchCounts(IntSet links, double[] outlierCounts, double[] exposures) {}
 
   /**
    * A sibling's outliers by cell.
@@ -116,21 +141,87 @@ public final class Siblings {
     for (WindowEvidence evidence : evidences) {
       evidenceByLink.put(evidence.link, evidence);
       candidateLinks.set(evidence.link);
+      alarmedLinks.set(evidence.link, evidence.candidate.hasAlarm());
     }
-    for (WindowEvidence cause : evidences) {
-      if (cause.isSelected() && !cause.candidate.hasAlarm()) {
-        LinkSample sample = watchlist.getCandidate(cause.link).getSample();
-        if (sample != null && hasSelectedPeer(cause.link)) {
-          profileByLink.put(cause.link, ImpairmentProfile.create(sample, observation));
-        }
-        countOverlaps(cause, candidateLinks::get)
-            .forEach(
-                (link, counts) ->
-                    overlaps
-                        .computeIfAbsent(getOverlapKey(link, cause.link), _ -> new ArrayList<>())
-                        .add(new Overlap(cause.link, cause, counts)));
+    List<WindowEvidence> causes =
+        evidences.stream()
+            .filter(evidence -> evidence.isSelected() && !evidence.candidate.hasAlarm())
+            .toList();
+    addProfiles(causes);
+    addOverlaps(causes, candidateLinks);
+    admitCandidates(
+        evidences.stream()
+            .filter(evidence -> evidence.conditionalEvidence >= MIN_COMPARED_GAIN)
+            .toList());
+  }
+
+  private void addProfiles(List<WindowEvidence> causes) {
+    List<Optional<ImpairmentProfile>> profiles =
+        observation
+            .parallelism()
+            .mapElements(
+                causes,
+                cause ->
+                    Optional.ofNullable(watchlist.getCandidate(cause.link).getSample())
+                        .filter(_ -> hasSelectedPeer(cause.link))
+                        .map(sample -> ImpairmentProfile.create(sample, observation)));
+    for (int index = 0; index < causes.size(); index++) {
+      int link = causes.get(index).link;
+      profiles.get(index).ifPresent(profile -> profileByLink.put(link, profile));
+    }
+  }
+
+  private void addOverlaps(List<WindowEvidence> causes, BitSet candidateLinks) {
+    List<Int2ObjectOpenHashMap<float[]>> countsByCause =
+        observation
+            .parallelism()
+            .mapElements(causes, cause -> countOverlaps(cause, candidateLinks::get));
+    for (int index = 0; index < causes.size(); index++) {
+      WindowEvidence cause = causes.get(index);
+      double[] highestRates = new double[BAND_COUNT];
+      Arrays.setAll(highestRates, band -> getHighestRate(cause, band));
+      countsByCause
+          .get(index)
+          .forEach(
+              (link, counts) ->
+                  overlaps
+                      .computeIfAbsent(getOverlapKey(link, cause.link), _ -> new ArrayList<>())
+                      .add(new Overlap(cause.link, highestRates, counts)));
+    }
+  }
+
+  /** A deferred candidate keeps its sums, and gets no conclusion in this window. */
+  private void admitCandidates(List<WindowEvidence> evidences) {
+    List<Map.Entry<Integer, Long>> costs =
+        observation
+            .parallelism()
+            .mapElements(
+                FairOrder.interleaveByDevice(evidences, evidence -> evidence.link, topology),
+                evidence -> Map.entry(evidence.link, estimateCost(evidence.link)));
+    observation
+        .budget()
+        .admitTasks(Stage.SIBLINGS, costs, Map.Entry::getValue)
+        .forEach(entry -> admittedLinks.set(entry.getKey()));
+    evidences.stream()
+        .filter(evidence -> !admittedLinks.get(evidence.link))
+        .forEach(WindowEvidence::deferDecision);
+  }
+
+  private long estimateCost(int link) {
+    long cost = 0;
+    for (int group : listGroups(topology, link).toArray()) {
+      for (int sibling : listSiblings(topology, link, group)) {
+        cost += SIBLING_COST + (long) OVERLAP_COST * listOverlaps(sibling >> 1, link).size();
       }
     }
+    return cost;
+  }
+
+  /** Returns what the causes between the tiers of {@code causeLink} explain on {@code link}. */
+  private List<Overlap> listOverlaps(int link, int causeLink) {
+    return evidenceByLink.containsKey(link)
+        ? overlaps.getOrDefault(getOverlapKey(link, causeLink), List.of())
+        : List.of();
   }
 
   /** Returns whether a switch of the core link {@code link} has another cause in the same tier. */
@@ -200,26 +291,26 @@ public final class Siblings {
 
   /** Returns whether {@code sibling} takes part in the tests of {@code link}. */
   private boolean isCompared(int link, int sibling) {
-    return sibling != link && !watchlist.hasOpenAlarm(sibling);
+    return sibling != link && !alarmedLinks.get(sibling);
   }
 
   /** Returns the end of {@code sibling} at a failing switch that {@code link} does not have. */
   private OptionalInt findOtherSwitchEnd(int link, int sibling) {
-    return IntStream.range(0, 2)
-        .filter(
-            end -> {
-              int device = getEndDevice(topology, sibling, end);
-              return failingSwitches.get(device)
-                  && device != getEndDevice(topology, link, 0)
-                  && device != getEndDevice(topology, link, 1);
-            })
-        .findFirst();
+    for (int end = 0; end < 2; end++) {
+      int device = getEndDevice(topology, sibling, end);
+      if (failingSwitches.get(device)
+          && device != getEndDevice(topology, link, 0)
+          && device != getEndDevice(topology, link, 1)) {
+        return OptionalInt.of(end);
+      }
+    }
+    return OptionalInt.empty();
   }
 
   /** Adds this window's evidence on each sibling to the candidate's episode. */
   void compareSiblings(WindowEvidence evidence) {
     int link = evidence.link;
-    if (evidence.conditionalEvidence >= MIN_COMPARED_GAIN) {
+    if (admittedLinks.get(link)) {
       IntSet siblingLinks =
           IntOpenHashSet.toSet(
               listGroups(topology, link)
@@ -414,10 +505,9 @@ public final class Siblings {
     float[] others = new float[Cells.COUNT];
     float[] covered = new float[Cells.COUNT];
     double rate = getHighestRate(evidence, firstBand);
-    for (Overlap overlap : overlaps.getOrDefault(getOverlapKey(link, evidence.link), List.of())) {
+    for (Overlap overlap : listOverlaps(link, evidence.link)) {
       if (overlap.causeLink != link && groupLinks.contains(overlap.causeLink)) {
-        double rateRatio =
-            Math.min(1, rate / Math.max(1e-9, getHighestRate(overlap.cause, firstBand)));
+        double rateRatio = Math.min(1, rate / Math.max(1e-9, overlap.highestRates[firstBand]));
         for (int cell = 0; cell < others.length; cell++) {
           others[cell] += overlap.counts[cell];
           covered[cell] += (float) (COVERED_FACTOR * rateRatio * overlap.counts[cell]);
@@ -445,26 +535,43 @@ public final class Siblings {
    */
   private SiblingExcess subtractSwitchRate(int link, int end, float[] shared) {
     LinkCounts counts = observation.counts();
-    int[] switchLinks = listSiblings(topology, link, end);
+    SwitchCounts sums =
+        countsBySide.computeIfAbsent(
+            new SwitchSide(
+                getEndDevice(topology, link, end),
+                end,
+                topology.getTier(getEndDevice(topology, link, 1 - end))),
+            _ -> sumCounts(listSiblings(topology, link, end)));
+    int ownShare = sums.links.contains(link) ? 1 : 0;
     float[] own = new float[Cells.COUNT];
     for (int cell = 0; cell < own.length; cell++) {
-      int channel = cell / BAND_COUNT;
-      int band = cell % BAND_COUNT;
-      double outlierCount = 0;
-      double exposure = 0;
-      for (int other : switchLinks) {
-        if (isCompared(link, other >> 1)) {
-          outlierCount += counts.getOutlierCount(other >> 1, channel ^ (other & 1), band);
-          exposure += counts.getExposure(other >> 1, channel ^ (other & 1), band);
-        }
-      }
-      own[cell] =
-          (float)
-              (counts.getOutlierCount(link, channel, band)
-                  - counts.getExposure(link, channel, band) * outlierCount / Math.max(1, exposure)
-                  - shared[cell]);
+      double outlierCount = counts.getOutlierCount(link, cell / BAND_COUNT, cell % BAND_COUNT);
+      double exposure = counts.getExposure(link, cell / BAND_COUNT, cell % BAND_COUNT);
+      double switchRate =
+          (sums.outlierCounts[cell] - ownShare * outlierCount)
+              / Math.max(1, sums.exposures[cell] - ownShare * exposure);
+      own[cell] = (float) (outlierCount - exposure * switchRate - shared[cell]);
     }
     return new SiblingExcess(own, shared, new float[Cells.COUNT]);
+  }
+
+  private SwitchCounts sumCounts(int[] directedLinks) {
+    LinkCounts counts = observation.counts();
+    SwitchCounts sums =
+        new SwitchCounts(new IntOpenHashSet(), new double[Cells.COUNT], new double[Cells.COUNT]);
+    for (int directedLink : directedLinks) {
+      int link = directedLink >> 1;
+      if (alarmedLinks.get(link)) {
+        continue;
+      }
+      sums.links.add(link);
+      for (int cell = 0; cell < Cells.COUNT; cell++) {
+        int channel = (cell / BAND_COUNT) ^ (directedLink & 1);
+        sums.outlierCounts[cell] += counts.getOutlierCount(link, channel, cell % BAND_COUNT);
+        sums.exposures[cell] += counts.getExposure(link, channel, cell % BAND_COUNT);
+      }
+    }
+    return sums;
   }
 
   /** Only causes between the same tiers are ever read together. */

@@ -10,7 +10,6 @@ import io.waveline.detector.rounds.OutlierFlow;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
-import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -36,29 +35,25 @@ final class FailingSwitch {
   private final int device;
   private final Observation observation;
   private final Topology topology;
-  private final BitSet neighbors = new BitSet();
 
   FailingSwitch(int device, Observation observation) {
     this.device = device;
     this.observation = observation;
     topology = observation.getTopology();
-    UntracedPaths.listEgressLinks(device, topology)
-        .map(topology::getTargetDevice)
-        .forEach(neighbors::set);
   }
 
   /** Returns whether {@code conclusion} rests only on slow flows that this switch accounts for. */
   boolean explainsConclusion(Conclusion conclusion, WindowEvidence evidence) {
+    if (conclusion.measurement().isPresent() || !carriesSlowFlows(evidence)) {
+      return false;
+    }
     // Of two switches with the same slow flows, one must keep its advisory. One link's outliers
     // that avoid this switch are no evidence for a second switch.
     boolean canBeExplained =
         conclusion.kind() == Conclusion.Kind.SWITCH
             ? computeRate(device, Topology.NONE) > computeRate(conclusion.device(), Topology.NONE)
             : computeAvoidingEvidence(evidence) < MIN_AVOIDING_EVIDENCE;
-    return canBeExplained
-        && conclusion.measurement().isEmpty()
-        && carriesSlowFlows(evidence)
-        && !hasHigherRate(evidence.link);
+    return canBeExplained && !hasHigherRate(evidence.link);
   }
 
   private boolean carriesSlowFlows(WindowEvidence evidence) {
@@ -125,7 +120,8 @@ final class FailingSwitch {
         probabilities[(hop >> 1) & 1] += (double) record.weights()[index] / LinkRows.FULL_WEIGHT;
       }
     }
-    return (neighbors.get(record.sourceHost()) || neighbors.get(record.destinationHost()))
+    return (topology.isAttached(record.sourceHost(), device)
+            || topology.isAttached(record.destinationHost(), device))
         ? 1
         : 1 - (1 - probabilities[0]) * (1 - probabilities[1]);
   }

@@ -58,7 +58,10 @@ final class AlternativeSearch {
 
   /** Returns the operations of {@link #findAlternatives}, and of storing a comparison with each. */
   long estimateCost(WindowEvidence evidence) {
-    IntSummaryStatistics hopCounts = countHops(evidence);
+    IntSummaryStatistics hopCounts =
+        evidence.members.stream()
+            .mapToInt(member -> member.flow.record.hops().length)
+            .summaryStatistics();
     long maxLinkCount =
         (long) (Math.max(0, hopCounts.getMax()) / ALTERNATIVE_SHARE)
             + evidence.candidate.getLocation().getComparedCount();
@@ -86,14 +89,7 @@ final class AlternativeSearch {
                     new Alternative(evidenceByLink.get(link), shares.get(link), new Crossings()))
             .toList();
     addSharedFlows(evidence, alternatives);
-    return new Result(
-        alternatives, findUnwatchedLinks(evidence, shares), countHops(evidence).getSum());
-  }
-
-  private static IntSummaryStatistics countHops(WindowEvidence evidence) {
-    return evidence.members.stream()
-        .mapToInt(member -> member.flow.record.hops().length)
-        .summaryStatistics();
+    return new Result(alternatives, findUnwatchedLinks(evidence, shares), evidence.countHops());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.waveline.detector.localization;
 
+import io.waveline.detector.budget.FairOrder;
 import io.waveline.detector.budget.Stage;
 import io.waveline.detector.budget.WorkBudget;
 import io.waveline.detector.localization.AlternativeSearch.Alternative;
@@ -50,7 +51,7 @@ final class Comparisons {
   }
 
   /**
-   * Sets the comparisons of {@code evidences}, which are ordered by priority.
+   * Sets the comparisons of {@code evidences}, which are ordered strongest first.
    *
    * @param budgetShare the most of the stage's remaining operations that this call may spend
    */
@@ -65,9 +66,12 @@ final class Comparisons {
     List<WindowEvidence> searched =
         budget.admitTasks(
             Stage.ALTERNATIVES,
-            evidences.stream()
-                .filter(evidence -> evidence.isDeferred && !evidence.isSelectionDeferred)
-                .toList(),
+            FairOrder.interleaveByDevice(
+                evidences.stream()
+                    .filter(evidence -> evidence.isDeferred && !evidence.isSelectionDeferred)
+                    .toList(),
+                evidence -> evidence.link,
+                observation.getTopology()),
             evidence ->
                 search.estimateCost(evidence)
                     + AlternativeFits.estimatePairCost(evidence, fits.findPair(evidence)),

@@ -1,0 +1,64 @@
+package io.waveline.detector.budget;
+
+import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Round-robin over the switches. A failing switch or a busy rack has hundreds of links with more
+ * evidence than an unrelated fault, so an order by evidence alone would give them all of a budget.
+ */
+public final class FairOrder {
+  private FairOrder() {}
+
+  /**
+   * Returns the strongest link of each device, then the second strongest of each, and so on.
+   *
+   * @param items ordered strongest first
+   */
+  public static <T> List<T> interleaveByDevice(
+      List<T> items, ToIntFunction<T> getLink, Topology topology) {
+    return sortIndexes(items, getLink, topology).mapToObj(items::get).toList();
+  }
+
+  /**
+   * Returns up to {@code maxCount} of {@code items} in their order: the strongest for one half, and
+   * the first of {@link #interleaveByDevice} for the other.
+   *
+   * @param items ordered strongest first
+   */
+  public static <T> List<T> selectItems(
+      List<T> items, int maxCount, ToIntFunction<T> getLink, Topology topology) {
+    if (items.size() <= maxCount) {
+      return items;
+    }
+    int strongestCount = maxCount / 2;
+    BitSet selected = new BitSet();
+    selected.set(0, strongestCount);
+    sortIndexes(items, getLink, topology)
+        .filter(index -> index >= strongestCount)
+        .limit(maxCount - strongestCount)
+        .forEach(selected::set);
+    return selected.stream().mapToObj(items::get).toList();
+  }
+
+  private static <T> IntStream sortIndexes(
+      List<T> items, ToIntFunction<T> getLink, Topology topology) {
+    Int2IntOpenHashMap countsByDevice = new Int2IntOpenHashMap();
+    long[] keys = new long[items.size()];
+    for (int index = 0; index < keys.length; index++) {
+      int directedLink = 2 * getLink.applyAsInt(items.get(index));
+      long round =
+          Math.max(
+              countsByDevice.addTo(topology.getSourceDevice(directedLink), 1),
+              countsByDevice.addTo(topology.getTargetDevice(directedLink), 1));
+      keys[index] = round << Integer.SIZE | index;
+    }
+    Arrays.sort(keys);
+    return Arrays.stream(keys).mapToInt(key -> (int) key);
+  }
+}
