@@ -1,6 +1,7 @@
 package io.waveline.cli;
 
 import static io.waveline.cli.Commands.runCommand;
+import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -12,6 +13,7 @@ import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.protocol.client.ClusterClient;
 import io.waveline.protocol.sender.OutcomeCounts;
 import io.waveline.relay.RelayStatus;
+import io.waveline.server.views.WindowTimes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -55,9 +57,12 @@ class OnCallCommandsTest {
       assertThat(runCommand(1, "doctor", target))
           .contains("route_feed:", "the cluster has received no routes", "senders:");
       assertThat(runCommand(0, "alarms", target)).contains("No alarms.");
+      assertThat(runCommand(0, "windows", target)).contains("No window has stage times.");
 
       runCommand(0, "replay", dataset, target, "--speed", 0);
-      assertThat(runCommand(0, "status", target)).contains("1 of 1 alive", ODD_LINK);
+      assertThat(runCommand(0, "status", target))
+          .contains("1 of 1 alive", ODD_LINK, "the step takes");
+      assertStageTimes(target);
       assertThat(runCommand(0, "explain", ODD_LINK, target))
           .contains("open since", "OTHER CAUSE", "SLOW FLOW");
       assertThat(runCommand(0, "explain", "TOR1", target))
@@ -289,5 +294,28 @@ class OnCallCommandsTest {
   private static void replaceText(Path file, String pattern, String replacement)
       throws IOException {
     Files.writeString(file, Files.readString(file).replaceAll(pattern, replacement));
+  }
+
+  private static void assertStageTimes(String target) {
+    List<WindowTimes> all = readTimes("windows", target, "--json", "--from", 0);
+    List<WindowTimes> slowest = readTimes("windows", target, "--json", "--slowest", "--limit", 3);
+    assertThat(all).hasSizeGreaterThan(12).isSortedAccordingTo(comparingLong(WindowTimes::startMs));
+    assertThat(slowest)
+        .hasSize(3)
+        .isSortedAccordingTo(comparingLong(WindowTimes::delayMs).reversed());
+    assertThat(all).allMatch(window -> window.delayMs() <= slowest.getFirst().delayMs());
+    assertThat(readTimes("windows", target, "--json", "--to", all.get(2).startMs()))
+        .isEqualTo(all.subList(0, 2));
+    assertThat(runCommand(0, "windows", target).lines()).hasSize(13);
+    assertThat(runCommand(0, "windows", target, "--stages"))
+        .contains("counts_merge", "node 0", "conclusion", "total");
+    assertThat(runCommand(2, "windows", target, "--limit", 0)).contains("--limit must be");
+  }
+
+  private static List<WindowTimes> readTimes(Object... arguments) {
+    return runCommand(0, arguments)
+        .lines()
+        .map(line -> Json.MAPPER.readValue(line, WindowTimes.class))
+        .toList();
   }
 }
