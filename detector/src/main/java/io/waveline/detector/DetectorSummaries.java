@@ -21,16 +21,18 @@ public final class DetectorSummaries {
       BinaryReader reader, Topology topology, PartitionLayout layout, BinaryWriter localizerPart) {
     Round round = Round.readFrom(reader);
     localizerPart.writeRaw(round.createWriter().toByteArray());
-    List<byte[]> exporterParts = List.of();
+    List<byte[]> linkParts = List.of();
+List<byte[]> exporterParts = List.of();
     if (round == Round.COUNT) {
       ExporterStatistics statistics =
           ExporterStatistics.splitStatistics(
               CountSummary.readStatistics(List.of(reader)), topology, layout);
       statistics.remainder().writeTo(localizerPart);
       exporterParts = statistics.regions();
+linkParts = CountSummary.splitRows(reader, layout, localizerPart);
     }
     localizerPart.writeRaw(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
-    return new PartitionMessages(List.of(), exporterParts);
+    return new PartitionMessages(linkParts, exporterParts);
   }
 
   /** Writes the merged summary of {@code readers}, which must not be empty. */

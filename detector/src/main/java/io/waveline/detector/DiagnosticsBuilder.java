@@ -38,6 +38,8 @@ final class DiagnosticsBuilder {
   static Diagnostics createDiagnostics(
       WindowContext context,
       DetectorState state,
+LinkBaselines baselines,
+Capacities capacities,
       ExporterReports exporters,
       boolean hasRecords,
       @Nullable Observation observation,
@@ -80,13 +82,6 @@ final class DiagnosticsBuilder {
             device ->
                 problems.addSubject(
                     InputProblem.Kind.UNKNOWN_ROUTES, topology.getDeviceName(device), 0));
-    Capacities capacities =
-        new Capacities(
-            topology,
-            state.baselines(),
-            new BitSet(),
-            new BitSet(),
-            state.watchlist().switches.ports.findOverstatedLinks(topology));
     capacities.addProblems(problems);
     state.watchlist().switches.ports.addProblems(topology, problems);
     Positions positions =
@@ -110,7 +105,7 @@ final class DiagnosticsBuilder {
                     state.watchlist().switches.estimateSampledLoss(directedLink, observation),
                 state.rotation());
     IntPredicate showsLoss = link -> sensitivity != null && sensitivity.isMonitored(link);
-    LinkBaselines baselines = state.baselines();
+    
     int uncoveredCount = 0;
     // The links with the fewest records, each as its rate in thousandths and its index.
     LongSortedSet sparsestLinks = new LongRBTreeSet();

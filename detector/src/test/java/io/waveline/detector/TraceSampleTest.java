@@ -1,5 +1,8 @@
 package io.waveline.detector;
 
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.partition.PartitionLayout;
+import io.waveline.detector.rounds.RangeIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -201,7 +204,15 @@ class TraceSampleTest {
     }
     Round.readFrom(summaries);
     CountSummary.readStatistics(summaries);
-    histograms = CountSummary.readHistograms(summaries);
-    return new LinkCounts(topology, summaries, sample);
+    List<byte[]> parts = new ArrayList<>();
+    List<BinaryReader> localizerParts = new ArrayList<>();
+    for (BinaryReader summary : summaries) {
+      BinaryWriter localizerPart = new BinaryWriter();
+      parts.addAll(CountSummary.splitRows(summary, PartitionLayout.of(topology), localizerPart));
+      localizerParts.add(new BinaryReader(localizerPart.toByteArray()));
+    }
+    histograms = CountSummary.readHistograms(localizerParts);
+    return LinkCounts.sumParts(
+        RangeIndex.of(topology), parts, sample.stride(), sample.mildStride());
   }
 }

@@ -1,5 +1,6 @@
 package io.waveline.detector.baseline;
 
+import io.waveline.detector.partition.IndexRange;
 import static io.waveline.detector.baseline.LinkBaselines.CHUNK_ROWS;
 import static io.waveline.detector.baseline.LinkBaselines.SCALE;
 
@@ -63,11 +64,14 @@ final class BaselineLearner {
     loadScale = computeScale(model.getLoadFactor());
   }
 
-  void learnRows(int startRow, int endRow) {
-    for (int firstRow = startRow; firstRow < endRow; firstRow += CHUNK_ROWS) {
-      learnChunk(firstRow, Math.min(CHUNK_ROWS, endRow - firstRow));
+  void learnLinks(IndexRange links) {
+    for (int link = links.start(); link < links.end(); link += CHUNK_ROWS / 2) {
+      int linkCount = Math.min(CHUNK_ROWS / 2, links.end() - link);
+      advanceAges(link, linkCount);
+      learnChunk(baselines.index.getRow(2 * link), 2 * linkCount);
     }
   }
+
 
   private static float computeScale(double trafficFactor) {
     return (float)
@@ -75,7 +79,7 @@ final class BaselineLearner {
   }
 
   private void learnChunk(int firstRow, int rowCount) {
-    advanceAges(firstRow / 2, rowCount / 2);
+    
     System.arraycopy(counts.getColumn(LinkRows.SCORED), firstRow, recordCounts, 0, rowCount);
     loadCounts(LinkRows.UNSCORED, firstRow, rowCount);
     addValues(recordCounts, values);
@@ -123,7 +127,8 @@ final class BaselineLearner {
           (isRelative ? loadScale : 1)
               / (float) LinkBaselines.getWindowCapacityBytes(topology, start));
       if (!isFrozen && age < FabricRates.MEMORY_WINDOWS) {
-        Arrays.fill(baselines.ages, start, end, (byte) (age + 1));
+        int slot = baselines.index.getSlot(start);
+Arrays.fill(baselines.ages, slot, slot + end - start, (byte) (age + 1));
       }
     }
   }

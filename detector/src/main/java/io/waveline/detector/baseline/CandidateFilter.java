@@ -1,5 +1,7 @@
 package io.waveline.detector.baseline;
 
+import io.waveline.detector.partition.IndexRange;
+import io.waveline.detector.rounds.RangeIndex;
 import static io.waveline.detector.baseline.LinkBaselines.FILTER_STATISTIC_COUNT;
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
@@ -47,7 +49,8 @@ public final class CandidateFilter {
 
   private static final int UNCACHED_SLOT = 2 * 2 * BAND_COUNT * CACHED_EXPOSURE_COUNT;
 
-  private final LinkCounts counts;
+  private final RangeIndex links;
+private final LinkCounts counts;
   private final NullModel model;
   private final byte[] statistics;
   private final double entryScore;
@@ -61,7 +64,8 @@ public final class CandidateFilter {
 
   private CandidateFilter(
       Topology topology, LinkCounts counts, NullModel model, LinkBaselines baselines) {
-    this.counts = counts;
+    links = baselines.getLinks();
+this.counts = counts;
     this.model = model;
     statistics = baselines.filterStatistics;
     entryScore = computeEntryScore(topology);
@@ -74,36 +78,26 @@ public final class CandidateFilter {
    */
   public record Hit(int link, double score, double previousScore) {}
 
-  /** Advances the sums by one window and returns the links above the entry score. */
+  /**
+   * Advances the sums of all links of {@code baselines} by one window, and returns those above the
+   * entry score in ascending order.
+   */
   public static List<Hit> filterLinks(
-      Topology topology,
-      LinkCounts counts,
-      NullModel model,
-      LinkBaselines baselines,
-      Parallelism parallelism) {
-    return parallelism
-        .mapRanges(
-            topology.getLinkCount(),
-            LinkBaselines.LINKS_PER_TASK,
-            (firstLink, endLink) -> {
-              CandidateFilter filter = new CandidateFilter(topology, counts, model, baselines);
-              int firstCoreLink = Math.clamp(topology.getHostLinkCount(), firstLink, endLink);
-              // Host links come first, so the sums of the ACK channels are still zero for them.
-              filter.filterRange(firstLink, firstCoreLink, true);
-              filter.filterRange(firstCoreLink, endLink, false);
-              return filter.hits;
-            })
-        .stream()
-        .flatMap(List::stream)
-        .toList();
+      Topology topology, LinkCounts counts, NullModel model, LinkBaselines baselines) {
+    CandidateFilter filter = new CandidateFilter(topology, counts, model, baselines);
+    // Host links come first, so the sums of the ACK channels are still zero for them.
+    for (IndexRange range : filter.links.listRanges()) {
+      filter.filterRange(range.start(), range.end(), topology.isHostLink(range.start()));
+    }
+    return filter.hits;
   }
+
 
   private void filterRange(int firstLink, int endLink, boolean isHostLink) {
     for (int start = firstLink; start < endLink; start += CHUNK_LINKS) {
       int linkCount = Math.min(CHUNK_LINKS, endLink - start);
       System.arraycopy(
-          statistics,
-          start * FILTER_STATISTIC_COUNT,
+          statistics, links.getSlot(start) * FILTER_STATISTIC_COUNT,
           previousUnits,
           0,
           linkCount * FILTER_STATISTIC_COUNT);
@@ -128,9 +122,10 @@ public final class CandidateFilter {
     float[] mediumCounts = counts.getColumn(firstBand + Severity.MEDIUM);
     float[] severeCounts = counts.getColumn(firstBand + Severity.SEVERE);
     float[] stalledCounts = counts.getColumn(firstBand + Severity.STALLED);
-    for (int index = 0; index < 2 * linkCount; index++) {
-      int row = 2 * firstLink + index;
-      int link = row >> 1;
+    int firstSlot = links.getSlot(firstLink);
+for (int index = 0; index < 2 * linkCount; index++) {
+ int row = 2 * firstSlot + index;
+ int link = firstLink + (index >> 1);
       int channel = firstChannel + (row & 1);
       boolean isTypical = counts.getMultiplicity(link, channel) == 1 && !model.hasExcess(link);
       // The first three bands have one exposure, and so adjacent slots.
@@ -152,7 +147,7 @@ public final class CandidateFilter {
       double deep = medium + clampToPositive(rare + MAX_RARE_BAND_COST) - MAX_RARE_BAND_COST;
       int position = (index >> 1) * FILTER_STATISTIC_COUNT + 2 * channel;
       totals[index >> 1] +=
-          advanceSum(firstLink, position, shallow) + advanceSum(firstLink, position + 1, deep);
+          advanceSum(firstSlot, position, shallow) + advanceSum(firstSlot, position + 1, deep);
     }
   }
 
@@ -175,10 +170,10 @@ public final class CandidateFilter {
     }
   }
 
-  private double advanceSum(int firstLink, int position, double increment) {
+  private double advanceSum(int firstSlot, int position, double increment) {
     double sum = clampToPositive(NATS_BY_UNITS[previousUnits[position] & 0xff] + increment);
     sums[position] = sum;
-    statistics[firstLink * FILTER_STATISTIC_COUNT + position] =
+    statistics[firstSlot * FILTER_STATISTIC_COUNT + position] =
         (byte) Math.min(255, (int) (sum * UNITS_PER_NAT));
     return sum;
   }
@@ -194,7 +189,7 @@ public final class CandidateFilter {
 
   /** Clears the sums of a link whose evidence inference has taken over. */
   public static void resetLink(LinkBaselines baselines, int link) {
-    int offset = link * FILTER_STATISTIC_COUNT;
+    int offset = baselines.getLinks().getSlot(link) * FILTER_STATISTIC_COUNT;
     Arrays.fill(baselines.filterStatistics, offset, offset + FILTER_STATISTIC_COUNT, (byte) 0);
   }
 

@@ -23,26 +23,7 @@ final class CentralSwitches {
   /** The estimate is a small difference of large counts, so it is lowered by its sampling error. */
   private static final double STANDARD_ERROR_COUNT = 2;
 
-  private record Flows(double outlierCount, double exposure) {
-    static final Flows NONE = new Flows(0, 0);
 
-    static Flows countChannel(LinkCounts counts, int link, int channel, int band) {
-      return new Flows(
-          counts.getOutlierCount(link, channel, band), counts.getExposure(link, channel, band));
-    }
-
-    Flows addFlows(Flows other) {
-      return new Flows(outlierCount + other.outlierCount, exposure + other.exposure);
-    }
-
-    Flows subtractFlows(Flows other) {
-      return new Flows(outlierCount - other.outlierCount, exposure - other.exposure);
-    }
-
-    double computeNormalShare() {
-      return 1 - outlierCount / exposure;
-    }
-  }
 
   /** The flows whose data enters the switch {@code device}, and those whose ACKs do. */
   private record Switch(int device, Flows data, Flows acks) {
@@ -60,15 +41,12 @@ final class CentralSwitches {
    * @param dispersion the variance of an outlier count over its mean
    */
   static double estimateOtherRate(
-      Topology topology, LinkCounts counts, int band, double dispersion) {
-    Flows fabric = Flows.NONE;
-    for (int link = 0; link < topology.getHostLinkCount(); link++) {
-      fabric = fabric.addFlows(Flows.countChannel(counts, link, 0, band));
-    }
+      Topology topology, LinkCounts counts, LinkSums sums, int band, double dispersion) {
+ Flows fabric = sums.getFabricFlows(band);
     Map<Integer, List<Switch>> switchesByTier = new TreeMap<>();
     for (int device = 0; device < topology.getSwitchCount(); device++) {
-      Switch counted = countIngressFlows(topology, counts, device, band);
-      if (counted.sumFlows().exposure >= 1) {
+      Switch counted = new Switch(device, sums.getIngressFlows(device, false, band), sums.getIngressFlows(device, true, band));
+      if (counted.sumFlows().exposure() >= 1) {
         switchesByTier
             .computeIfAbsent(topology.getTier(device), _ -> new ArrayList<>())
             .add(counted);
@@ -80,13 +58,13 @@ final class CentralSwitches {
       Switch worst = tier.getFirst();
       // Slow hosts below one switch of a tier also slow the flows of its parallel switches.
       if (tier.size() > 1
-          && worst.sumFlows().exposure >= MIN_SHARE * fabric.exposure
+          && worst.sumFlows().exposure() >= MIN_SHARE * fabric.exposure()
           && computeEvidence(worst.sumFlows(), tier.get(1).sumFlows()) > MIN_EVIDENCE * dispersion
           && !hasDominantNeighbor(topology, counts, worst.device, band, worst.data)) {
         double sparedShare =
             estimateSparedShare(tier, Switch::data, fabric)
                 * estimateSparedShare(tier, Switch::acks, fabric);
-        double error = Math.sqrt(dispersion * fabric.outlierCount) / fabric.exposure;
+        double error = Math.sqrt(dispersion * fabric.outlierCount()) / fabric.exposure();
         double normalShare = fabric.computeNormalShare() + STANDARD_ERROR_COUNT * error;
         otherRate = Math.min(otherRate, 1 - normalShare / Math.max(normalShare, sparedShare));
       }
@@ -99,13 +77,13 @@ final class CentralSwitches {
       List<Switch> tier, Function<Switch, Flows> selectFlows, Flows fabric) {
     Flows own = selectFlows.apply(tier.getFirst());
     Flows others = tier.stream().skip(1).map(selectFlows).reduce(Flows.NONE, Flows::addFlows);
-    if (own.exposure < 1
-        || others.exposure < 1
+    if (own.exposure() < 1
+        || others.exposure() < 1
         || own.computeNormalShare() >= others.computeNormalShare()) {
       return 1;
     }
     double impairedShare = 1 - own.computeNormalShare() / others.computeNormalShare();
-    return 1 - impairedShare * Math.min(1, own.exposure / fabric.exposure);
+    return 1 - impairedShare * Math.min(1, own.exposure() / fabric.exposure());
   }
 
   /**
@@ -128,29 +106,19 @@ final class CentralSwitches {
         .anyMatch(
             flows -> {
               Flows others = forwarded.subtractFlows(flows);
-              return flows.outlierCount >= others.outlierCount
-                  && others.exposure >= 1
-                  && flows.outlierCount * others.exposure
-                      > 2 * others.outlierCount * flows.exposure;
+              return flows.outlierCount() >= others.outlierCount()
+                  && others.exposure() >= 1
+                  && flows.outlierCount() * others.exposure()
+                      > 2 * others.outlierCount() * flows.exposure();
             });
   }
 
-  private static Switch countIngressFlows(
-      Topology topology, LinkCounts counts, int device, int band) {
-    Flows data = Flows.NONE;
-    Flows acks = Flows.NONE;
-    for (int port = 0; port < topology.getPortCount(device); port++) {
-      int ingress = topology.getEgressLink(device, port) ^ 1;
-      data = data.addFlows(Flows.countChannel(counts, ingress >> 1, ingress & 1, band));
-      acks = acks.addFlows(Flows.countChannel(counts, ingress >> 1, 2 + (ingress & 1), band));
-    }
-    return new Switch(device, data, acks);
-  }
+
 
   /** Returns the log-likelihood ratio of a higher rate in {@code own} than in {@code other}. */
   private static double computeEvidence(Flows own, Flows other) {
     Flows both = own.addFlows(other);
-    double share = own.exposure / both.exposure;
-    return FastLog.computeExcessEvidence(own.outlierCount, share * both.outlierCount) / (1 - share);
+    double share = own.exposure() / both.exposure();
+    return FastLog.computeExcessEvidence(own.outlierCount(), share * both.outlierCount()) / (1 - share);
   }
 }

@@ -1,5 +1,6 @@
 package io.waveline.detector.baseline;
 
+import java.util.stream.IntStream;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.Codecs;
@@ -72,6 +73,10 @@ public final class FabricRates {
 
   double getBandRate(int band) {
     return getLevelRate(2 * band + 1) + (band == Severity.STALLED ? 0 : getLevelRate(2 * band + 2));
+  }
+
+  public double[] listBandRates() {
+    return IntStream.range(0, Severity.BAND_COUNT).mapToDouble(this::getBandRate).toArray();
   }
 
   public float getDispersion(boolean isHostLink, int band) {

@@ -1,5 +1,7 @@
 package io.waveline.detector.baseline;
 
+import io.waveline.detector.partition.IndexRange;
+import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.Codecs;
@@ -38,7 +40,9 @@ public final class HostOffsets {
 
   private static final int MAX_SAMPLE_SIZE = 40_000;
 
-  /** By directed host link. All links of a host have the same offsets. */
+  private final RangeIndex links;
+
+/** By row of a host link. All links of a host have the same offsets. */
   private final short[] offsets;
 
   /**
@@ -65,10 +69,17 @@ public final class HostOffsets {
   }
 
   public HostOffsets(int hostCount) {
-    offsets = new short[2 * hostCount];
+    this(RangeIndex.ofCount(hostCount));
   }
 
-  /** Returns the offsets in the units of {@link CountQuery#hostOffsets}. */
+  /** Creates the offsets of the host links among {@code links}. */
+  public HostOffsets(RangeIndex links) {
+    this.links = links;
+    offsets = new short[2 * links.getHostLinkCount()];
+  }
+
+
+  /** Returns the offsets by row, in the units of {@link CountQuery#hostOffsets}. */
   public byte[] quantizeOffsets() {
     int step = UNITS_PER_OCTAVE / LogThroughput.UNITS_PER_OCTAVE * CountQuery.OFFSET_STEP;
     int shift = Integer.numberOfTrailingZeros(step);
@@ -79,9 +90,13 @@ public final class HostOffsets {
     return quantized;
   }
 
+
+
   /**
    * Learns one window, before {@code baselines} does, for every host but those of {@code
    * frozenLinks}.
+   *
+   * @param tailRate the fabric's {@link #measureTailRate}
    */
   public void learnWindow(
       Topology topology,
@@ -89,26 +104,12 @@ public final class HostOffsets {
       NullModel model,
       LinkBaselines baselines,
       BitSet frozenLinks,
-      Parallelism parallelism) {
-    double rate = Math.min(model.getTailRate(), measureTailRate(counts, frozenLinks));
+      double tailRate) {
+    double rate = Math.min(model.getTailRate(), tailRate);
     double arrivalFactor = Math.max(1, model.getArrivalFactor());
-    parallelism.forEachRange(
-        2 * topology.getHostCount(),
-        2 * LinkBaselines.LINKS_PER_TASK,
-        (start, end) ->
-            learnRange(topology, counts, baselines, frozenLinks, rate, arrivalFactor, start, end));
-  }
-
-  private void learnRange(
-      Topology topology,
-      LinkCounts counts,
-      LinkBaselines baselines,
-      BitSet frozenLinks,
-      double rate,
-      double arrivalFactor,
-      int start,
-      int end) {
-    for (int directedLink = start; directedLink < end; directedLink++) {
+    IndexRange hosts = links.getFirstHostLinks();
+    for (int directedLink = 2 * hosts.start(); directedLink < 2 * hosts.end(); directedLink++) {
+      int row = links.getRow(directedLink);
       int host = topology.getSwitchCount() + (directedLink >> 1);
       int direction = directedLink & 1;
       // The host's oldest link.
@@ -124,7 +125,7 @@ public final class HostOffsets {
         usual += rate * baselines.getMeanExposure(cable, Severity.MILD);
         link = baselines.getAge(cable >> 1) > baselines.getAge(link) ? cable >> 1 : link;
       }
-      offsets[directedLink] = offsets[2 * link + direction];
+      offsets[row] = offsets[links.getRow(2 * link + direction)];
       if (expected > 0 && !frozenLinks.get(link)) {
         double weight = baselines.getAge(link) == 0 ? 1 : Math.min(1, (2 * usual + 1) / expected);
         double information = PRIOR_COUNT + weight * expected + usual * baselines.getAge(link) / 2;
@@ -137,17 +138,17 @@ public final class HostOffsets {
                 ? Math.min(count, 3 * expected + 1) - expected
                 : Math.min(0, count - Math.min(expected, maxUsual));
         double error =
-            residual / RATE_SLOPE + SHRINKAGE * expected * offsets[directedLink] / UNITS_PER_OCTAVE;
-        offsets[directedLink] =
+            residual / RATE_SLOPE + SHRINKAGE * expected * offsets[row] / UNITS_PER_OCTAVE;
+ offsets[row] =
             (short)
                 Math.clamp(
                     Math.round(
-                        offsets[directedLink] - UNITS_PER_OCTAVE * weight * error / information),
+                        offsets[row] - UNITS_PER_OCTAVE * weight * error / information),
                     MIN_OFFSET,
                     MAX_OFFSET);
       }
       for (int port = 0; portCount > 1 && port < portCount; port++) {
-        offsets[topology.getEgressLink(host, port) | direction] = offsets[directedLink];
+        offsets[links.getRow(topology.getEgressLink(host, port) | direction)] = offsets[row];
       }
     }
   }
@@ -156,11 +157,12 @@ public final class HostOffsets {
    * Returns the share of outliers among the flows of the hosts that learn. A fall of all hosts'
    * outliers must not raise all offsets, which would lower the thresholds further.
    */
-  private double measureTailRate(LinkCounts counts, BitSet frozenLinks) {
+  public static double measureTailRate(Topology topology, LinkCounts counts, BitSet frozenLinks) {
     double outlierCount = 0;
     double exposure = 0;
-    int step = 2 * (offsets.length / MAX_SAMPLE_SIZE) + 1;
-    for (int directedLink = 0; directedLink < offsets.length; directedLink += step) {
+    int rowCount = 2 * topology.getHostLinkCount();
+int step = 2 * (rowCount / MAX_SAMPLE_SIZE) + 1;
+ for (int directedLink = 0; directedLink < rowCount; directedLink += step) {
       if (!frozenLinks.get(directedLink >> 1)) {
         outlierCount += countOutliers(counts, directedLink);
         exposure += counts.estimateHostExposure(directedLink);
@@ -182,13 +184,13 @@ public final class HostOffsets {
    * throughput.
    */
   public BitSet findSlowHostLinks() {
-    BitSet links = new BitSet();
-    for (int directedLink = 0; directedLink < offsets.length; directedLink++) {
-      if (offsets[directedLink] < SLOW_OFFSET) {
-        links.set(directedLink >> 1);
-      }
-    }
-    return links;
+    BitSet slowLinks = new BitSet();
+ for (int row = 0; row < offsets.length; row++) {
+ if (offsets[row] < SLOW_OFFSET) {
+ slowLinks.set(links.getLink(row >> 1));
+ }
+ }
+ return slowLinks;
   }
 
   /**
@@ -197,7 +199,8 @@ public final class HostOffsets {
    */
   double computeFall(int link, HostOffsets other) {
     int fall = 0;
-    for (int index = 2 * link; index < Math.min(2 * link + 2, offsets.length); index++) {
+    int row = links.getRow(2 * link);
+for (int index = row; index < Math.min(row + 2, offsets.length); index++) {
       fall = Math.max(fall, other.offsets[index] - offsets[index]);
     }
     return (double) fall / UNITS_PER_OCTAVE;
@@ -205,7 +208,8 @@ public final class HostOffsets {
 
   /** Raises the offsets of a host link to at most {@code maxFall} octaves below {@code other}'s. */
   void limitFall(int link, HostOffsets other, double maxFall) {
-    for (int index = 2 * link; index < Math.min(2 * link + 2, offsets.length); index++) {
+    int row = links.getRow(2 * link);
+for (int index = row; index < Math.min(row + 2, offsets.length); index++) {
       offsets[index] =
           (short)
               Math.max(offsets[index], other.offsets[index] - (int) (maxFall * UNITS_PER_OCTAVE));
@@ -214,7 +218,7 @@ public final class HostOffsets {
 
   Pair getOffsets(int link) {
     int scale = UNITS_PER_OCTAVE / LogThroughput.UNITS_PER_OCTAVE;
-    return new Pair(offsets[2 * link] / scale, offsets[2 * link + 1] / scale);
+    return new Pair(offsets[links.getRow(2 * link)] / scale, offsets[links.getRow(2 * link + 1)] / scale);
   }
 
   void setOffsets(int link, Pair target) {
@@ -223,26 +227,42 @@ public final class HostOffsets {
   }
 
   void lowerOffsets(int link, Pair fall) {
-    lowerOffset(2 * link, fall.up);
-    lowerOffset(2 * link + 1, fall.down);
+    lowerOffset(links.getRow(2 * link), fall.up);
+lowerOffset(links.getRow(2 * link + 1), fall.down);
   }
 
-  private void lowerOffset(int directedLink, int fall) {
-    offsets[directedLink] =
+  private void lowerOffset(int row, int fall) {
+    offsets[row] =
         (short)
             Math.max(
                 MIN_OFFSET,
-                offsets[directedLink] - fall * UNITS_PER_OCTAVE / LogThroughput.UNITS_PER_OCTAVE);
+                offsets[row] - fall * UNITS_PER_OCTAVE / LogThroughput.UNITS_PER_OCTAVE);
   }
 
   HostOffsets copyOffsets() {
-    HostOffsets copy = new HostOffsets(offsets.length / 2);
+    HostOffsets copy = new HostOffsets(links);
     System.arraycopy(offsets, 0, copy.offsets, 0, offsets.length);
     return copy;
   }
 
   public void copyLink(HostOffsets source, int sourceLink, int targetLink) {
-    System.arraycopy(source.offsets, 2 * sourceLink, offsets, 2 * targetLink, 2);
+    System.arraycopy(source.offsets, source.links.getRow(2 * sourceLink), offsets, links.getRow(2 * targetLink), 2);
+  }
+
+  /** Copies the offsets of the host links of {@code copiedLinks}, which both tables must have. */
+  public void copyLinks(HostOffsets source, RangeIndex copiedLinks) {
+    for (IndexRange range : copiedLinks.listHostRanges()) {
+      System.arraycopy(
+          source.offsets,
+          source.links.getRow(2 * range.start()),
+          offsets,
+          links.getRow(2 * range.start()),
+          2 * range.size());
+    }
+  }
+
+  RangeIndex getLinks() {
+    return links;
   }
 
   public void writeTo(BinaryWriter writer) {
@@ -251,6 +271,18 @@ public final class HostOffsets {
 
   public static HostOffsets readFrom(BinaryReader reader) {
     HostOffsets hosts = new HostOffsets(reader.readVarInt());
+    Codecs.readShorts(reader, hosts.offsets);
+    return hosts;
+  }
+
+  /** Reads a table that was written with the index {@code links}. */
+  public static HostOffsets readFrom(BinaryReader reader, RangeIndex links) {
+    HostOffsets hosts = new HostOffsets(links);
+    int linkCount = reader.readVarInt();
+    if (linkCount != links.getHostLinkCount()) {
+      throw new IllegalArgumentException(
+          "expected offsets of %d links, got %d".formatted(links.getHostLinkCount(), linkCount));
+    }
     Codecs.readShorts(reader, hosts.offsets);
     return hosts;
   }

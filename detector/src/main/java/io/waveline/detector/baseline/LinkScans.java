@@ -1,5 +1,6 @@
 package io.waveline.detector.baseline;
 
+import io.waveline.detector.rounds.RangeIndex;
 import static io.waveline.detector.baseline.LinkBaselines.CHUNK_ROWS;
 import static io.waveline.detector.baseline.LinkBaselines.SCALE;
 
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Vectorized searches for the few directed links that can meet a condition. They err toward finding
+ * Vectorized searches in a link partition for the few directed links that can meet a condition. They err toward finding
  * a link, and callers test each one exactly. Results are in ascending order.
  */
 public final class LinkScans {
@@ -40,11 +41,9 @@ public final class LinkScans {
       LinkBaselines baselines,
       LinkCounts counts,
       double factor,
-      double minCount,
-      Parallelism parallelism) {
+      double minCount) {
     return scanRows(
         baselines,
-        parallelism,
         scan -> {
           scan.loadRecordCounts(counts);
           scan.loadCounts(counts, LinkRows.NON_ARRIVALS, scan.margins);
@@ -61,11 +60,9 @@ public final class LinkScans {
       LinkBaselines baselines,
       LinkCounts counts,
       double share,
-      double minMean,
-      Parallelism parallelism) {
+      double minMean) {
     return scanRows(
         baselines,
-        parallelism,
         scan -> {
           scan.loadMeans(LinkBaselines.SCORED, scan.means);
           scan.addUnscoredMeans();
@@ -78,7 +75,6 @@ public final class LinkScans {
   public static IntStream findBusyLinks(LinkBaselines baselines, double minUtilization) {
     return scanRows(
         baselines,
-        Parallelism.NONE,
         scan -> {
           scan.loadMeans(LinkBaselines.UTILIZATION, scan.means);
           scan.testMeans((float) minUtilization);
@@ -90,10 +86,9 @@ public final class LinkScans {
    * Gaussian evidence of over {@code minEvidence} nats.
    */
   static IntStream findExcesses(
-      LinkBaselines baselines, double[] bandRates, double minEvidence, Parallelism parallelism) {
+      LinkBaselines baselines, double[] bandRates, double minEvidence) {
     return scanRows(
         baselines,
-        parallelism,
         scan -> {
           // The evidence grows with the age.
           int age = scan.findMaxAge();
@@ -109,25 +104,19 @@ public final class LinkScans {
         });
   }
 
-  private static IntStream scanRows(
-      LinkBaselines baselines, Parallelism parallelism, Consumer<LinkScans> computeMargins) {
-    return parallelism
-        .mapRanges(
-            2 * baselines.ages.length,
-            2 * LinkBaselines.LINKS_PER_TASK,
-            (start, end) -> {
-              LinkScans scan = new LinkScans(baselines);
-              IntList rows = new IntArrayList();
-              for (scan.firstRow = start; scan.firstRow < end; scan.firstRow += CHUNK_ROWS) {
-                scan.rowCount = Math.min(CHUNK_ROWS, end - scan.firstRow);
-                computeMargins.accept(scan);
-                scan.collectRows(rows);
-              }
-              return rows;
-            })
-        .stream()
-        .flatMapToInt(IntList::intStream);
+  private static IntStream scanRows(LinkBaselines baselines, Consumer<LinkScans> computeMargins) {
+    RangeIndex links = baselines.getLinks();
+    LinkScans scan = new LinkScans(baselines);
+    IntList rows = new IntArrayList();
+    int endRow = 2 * links.getLinkCount();
+    for (scan.firstRow = 0; scan.firstRow < endRow; scan.firstRow += CHUNK_ROWS) {
+      scan.rowCount = Math.min(CHUNK_ROWS, endRow - scan.firstRow);
+      computeMargins.accept(scan);
+      scan.collectRows(rows);
+    }
+    return rows.intStream().map(row -> 2 * links.getLink(row >> 1) + (row & 1));
   }
+
 
   private void collectRows(IntList rows) {
     for (int index = findMargin(0); index < rowCount; index = findMargin(index + 1)) {
@@ -146,8 +135,8 @@ public final class LinkScans {
 
   private int findMaxAge() {
     int age = 0;
-    for (int link = firstRow / 2; link < (firstRow + rowCount) / 2; link++) {
-      age = Math.max(age, baselines.ages[link]);
+    for (int slot = firstRow / 2; slot < (firstRow + rowCount) / 2; slot++) {
+      age = Math.max(age, baselines.ages[slot]);
     }
     return age;
   }

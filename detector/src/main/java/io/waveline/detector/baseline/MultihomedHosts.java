@@ -23,7 +23,7 @@ public final class MultihomedHosts {
    */
   public static void shareOffsets(Topology topology, LearnedWindow window, BitSet restoredLinks) {
     BitSet links = (BitSet) restoredLinks.clone();
-    window.offsetFalls().keySet().forEach(links::set);
+    window.decisions().offsetFalls().keySet().forEach(links::set);
     for (int link : links.stream().filter(topology::isMultihomedLink).toArray()) {
       for (int sibling : topology.listRedundantLinks(link)) {
         window.hosts().copyLink(window.hosts(), link, sibling);

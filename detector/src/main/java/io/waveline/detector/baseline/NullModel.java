@@ -1,5 +1,10 @@
 package io.waveline.detector.baseline;
 
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.rounds.Codecs;
+import java.util.function.Function;
+import java.util.List;
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
 import io.waveline.detector.rounds.LinkCounts;
@@ -18,7 +23,7 @@ import java.util.function.IntToDoubleFunction;
  * tolerance for model error, plus each link's own excess where its baseline shows one.
  */
 public final class NullModel {
-  private static final double[] MIN_TOLERANCES = {1.07, 1.1, 1.2, 1.5};
+  static final double[] MIN_TOLERANCES = {1.07, 1.1, 1.2, 1.5};
 
   /**
    * For the mild and the medium band: the prior that a link is typical, as a number of outliers.
@@ -41,37 +46,30 @@ public final class NullModel {
 
   private static final double SHIFTED_TRAFFIC_FACTOR = 1.7;
 
-  /**
-   * The evidence, in nats, that a link's baseline must give for an excess over the fabric's rate.
-   */
-  private static final double MIN_EXCESS_EVIDENCE = 7;
-
-  /** An excess in one band implies at least this share of it in the adjacent bands. */
-  private static final float ADJACENT_BAND_SHARE = 0.1f;
-
-  /** A host with this excess rate of medium and deeper outliers is chronically slow. */
-  private static final double SLOW_HOST_RATE = 0.05;
-
-  private static final double MAX_SLOW_HOST_SHARE = 0.15;
   private static final int WINSORIZING_PASSES = 3;
 
   /** Host offsets and thresholds still move in the first windows. */
   private static final int MIN_HETEROGENEITY_AGE = 3;
 
   private final Topology topology;
-  private final FabricRates pooled;
+  
   private final LinkBaselines baselines;
   private final double[] levelRates = new double[Severity.LEVEL_COUNT];
   private final double[] bandRates = new double[BAND_COUNT];
 
-  /** For each of {@link #excessLinks}: its rates by direction and band. */
-  private final Int2ObjectOpenHashMap<float[]> excessRatesByLink = new Int2ObjectOpenHashMap<>();
+  /** By band: the rates of {@link FabricRates} before this window. */
+  private final double[] pooledRates;
+
+  /** Those of {@link FabricRates} before this window, indexed like {@link #tolerances}. */
+  private final float[] dispersions = new float[2 * BAND_COUNT];
+
+  /** The {@link Heterogeneity} of host links, then of other links. */
+  private final double[] deviations = new double[2];
 
   /** By band: the limit from {@link #estimateOtherRate}, or 1. */
   private final double[] maxBandRates = {1, 1, 1, 1};
 
-  /** The few links with an excess rate. Unlike the rates, this set stays in the cache. */
-  private final BitSet excessLinks = new BitSet();
+  private final ExcessRates excesses;
 
   private final int hostCount;
 
@@ -88,18 +86,67 @@ public final class NullModel {
   private double arrivalFactor = 1;
   private double loadFactor = 1;
 
+  /** Creates the localizer's model, for {@link #adaptToWindow}. */
   public NullModel(
-      Topology topology, FabricRates pooled, LinkBaselines baselines, Parallelism parallelism) {
+      Topology topology, FabricRates pooled, LinkBaselines baselines, ExcessRates excesses) {
+    this(topology, baselines, pooled.listBandRates(), excesses);
+    System.arraycopy(pooledRates, 0, bandRates, 0, BAND_COUNT);
+    for (int index = 0; index < dispersions.length; index++) {
+      dispersions[index] = pooled.getDispersion(index < BAND_COUNT, index % BAND_COUNT);
+    }
+    deviations[0] = pooled.hostHeterogeneity.getDeviation();
+    deviations[1] = pooled.coreHeterogeneity.getDeviation();
+  }
+
+  private NullModel(
+      Topology topology, LinkBaselines baselines, double[] pooledRates, ExcessRates excesses) {
     this.topology = topology;
-    this.pooled = pooled;
     hostCount = topology.getHostLinkCount();
     this.baselines = baselines;
-    for (int band = 0; band < BAND_COUNT; band++) {
-      bandRates[band] = pooled.getBandRate(band);
-    }
-    LinkScans.findExcesses(baselines, bandRates, MIN_EXCESS_EVIDENCE, parallelism)
-        .forEach(this::addExcess);
+    this.pooledRates = pooledRates;
+    this.excesses = excesses;
   }
+
+  /** Encodes what is the same for all links, and so neither excesses nor adapted tolerances. */
+  public byte[] encodeParameters() {
+    BinaryWriter writer = new BinaryWriter();
+    for (double[] values : List.of(pooledRates, bandRates, levelRates, tolerances, deviations)) {
+      Codecs.writeDoubles(writer, values);
+    }
+    Codecs.writeFloats(writer, dispersions);
+    return writer
+        .writeVarLong(traceStride)
+        .writeVarLong(mildStride)
+        .writeDouble(arrivalFactor)
+        .writeDouble(loadFactor)
+        .toByteArray();
+  }
+
+  /**
+   * Returns a partition's copy of the model whose {@link #encodeParameters} is {@code parameters}.
+   *
+   * @param getExcesses gives the excesses of {@code baselines} over the pooled band rates
+   */
+  public static NullModel decodeParameters(
+      byte[] parameters,
+      Topology topology,
+      LinkBaselines baselines,
+      Function<double[], ExcessRates> getExcesses) {
+    BinaryReader reader = new BinaryReader(parameters);
+    double[] pooledRates = Codecs.readDoubles(reader, new double[BAND_COUNT]);
+    NullModel model = new NullModel(topology, baselines, pooledRates, getExcesses.apply(pooledRates));
+    for (double[] values :
+        List.of(model.bandRates, model.levelRates, model.tolerances, model.deviations)) {
+      Codecs.readDoubles(reader, values);
+    }
+    Codecs.readFloats(reader, model.dispersions);
+    model.traceStride = reader.readVarInt();
+    model.mildStride = reader.readVarInt();
+    model.arrivalFactor = reader.readDouble();
+    model.loadFactor = reader.readDouble();
+    return model;
+  }
+
 
   /** Returns the rate of {@code band} on a typical link, tolerance included. */
   public double getBandRate(int link, int band) {
@@ -140,7 +187,7 @@ public final class NullModel {
         double expected =
             baselines.getMeanExposure(directedLink, band)
                 * age
-                * (pooled.getBandRate(band) + getExcessRate(link, directedLink & 1, band));
+                * (pooledRates[band] + getExcessRate(link, directedLink & 1, band));
         double prior = PRIOR_COUNTS[band];
         own[band] =
             Math.max(
@@ -155,8 +202,7 @@ public final class NullModel {
 
   /** Returns the standard deviation of the persistent relative error of host links' mild rates. */
   public double getHostDeviation() {
-    return Math.max(
-        pooled.hostHeterogeneity.getDeviation(),
+    return Math.max(deviations[0],
         isTrafficShifted() ? SHIFTED_TRAFFIC_DEVIATION : 0);
   }
 
@@ -199,8 +245,7 @@ public final class NullModel {
   private void setTolerances() {
     double hostDeviation = getHostDeviation();
     double coreDeviation =
-        Math.max(
-            pooled.coreHeterogeneity.getDeviation(),
+        Math.max(deviations[1],
             isTrafficShifted() ? SHIFTED_TRAFFIC_DEVIATION / 3 : 0);
     for (int index = 0; index < tolerances.length; index++) {
       double deviation =
@@ -214,21 +259,21 @@ public final class NullModel {
 
   /** Returns the rate that the link's baseline adds in {@code channel}, tolerance included. */
   public float getExcessRate(int link, int channel, int band) {
-    if (!hasExcess(link)) {
-      return 0;
-    }
-    float[] excessRates = excessRatesByLink.get(link);
-    return channel < 2
-        ? excessRates[band + channel * BAND_COUNT]
-        : Math.max(excessRates[band], excessRates[band + BAND_COUNT]);
+    return excesses.getRate(link, channel, band);
+  }
+
+
+  /** See {@link ExcessRates#findSlowHostLinks}. It requires the localizer's model. */
+  public BitSet findSlowHostLinks() {
+    return excesses.findSlowHostLinks(topology);
   }
 
   BitSet copyExcessLinks() {
-    return (BitSet) excessLinks.clone();
+    return excesses.copyLinks();
   }
 
   boolean hasExcess(int link) {
-    return excessLinks.get(link);
+    return excesses.hasExcess(link);
   }
 
   public double getRate(int link, int channel, int band) {
@@ -237,7 +282,7 @@ public final class NullModel {
 
   public float getDispersion(int link, int band) {
     boolean isHostLink = topology.isHostLink(link);
-    return pooled.getDispersion(isHostLink, band) + getSamplingDispersion(isHostLink, band);
+    return dispersions[(isHostLink ? 0 : BAND_COUNT) + band] + getSamplingDispersion(isHostLink, band);
   }
 
   /** Returns the variance that the trace sample adds to a count, over the count's mean. */
@@ -256,27 +301,7 @@ public final class NullModel {
     return loadFactor;
   }
 
-  /**
-   * Returns the links of chronically slow hosts, or none if slowness is too common to be a host's.
-   */
-  public BitSet findSlowHostLinks() {
-    BitSet links = new BitSet();
-    for (int link = excessLinks.nextSetBit(0);
-        link >= 0 && link < hostCount;
-        link = excessLinks.nextSetBit(link + 1)) {
-      for (int direction = 0; direction < 2; direction++) {
-        if (getExcessRate(link, direction, Severity.MEDIUM)
-                + getExcessRate(link, direction, Severity.SEVERE)
-                + getExcessRate(link, direction, Severity.STALLED)
-            > SLOW_HOST_RATE) {
-          links.set(link);
-        }
-      }
-    }
-    return links.cardinality() <= MAX_SLOW_HOST_SHARE * topology.getHostLinkCount()
-        ? links
-        : new BitSet();
-  }
+
 
   /**
    * Raises the band rates to this window's winsorized mean over the host links, so that a change
@@ -284,7 +309,7 @@ public final class NullModel {
    *
    * @param isCovered tests whether a host link's records are complete enough to show its traffic
    */
-  public void adaptToWindow(LinkCounts counts, IntPredicate isCovered) {
+  public void adaptToWindow(LinkCounts counts, LinkSums sums, IntPredicate isCovered) {
     traceStride = counts.getTraceStride();
     mildStride = counts.getMildStride();
     int step = 1 + hostCount / 20_000;
@@ -302,8 +327,8 @@ public final class NullModel {
         }
         bandRates[band] = Math.max(bandRates[band], computeLowerBound(outlierSum, exposureSum));
       }
-      if (bandRates[band] > MIN_TOLERANCES[band] * pooled.getBandRate(band)) {
-        maxBandRates[band] = Math.max(estimateOtherRate(counts, band), pooled.getBandRate(band));
+      if (bandRates[band] > MIN_TOLERANCES[band] * pooledRates[band]) {
+        maxBandRates[band] = Math.max(estimateOtherRate(counts, sums, band), pooledRates[band]);
         bandRates[band] = Math.min(bandRates[band], maxBandRates[band]);
       }
     }
@@ -315,20 +340,20 @@ public final class NullModel {
    * Returns the rate of {@code band} without one faulty link or switch that raises the rates of all
    * hosts, or 1. The mild rates of healthy switches differ with their load.
    */
-  private double estimateOtherRate(LinkCounts counts, int band) {
+  private double estimateOtherRate(LinkCounts counts, LinkSums sums, int band) {
     return Math.min(
-        counts.hasOpaqueFlows() ? SpreadFaults.estimateOtherRate(topology, counts, band) : 1,
+        sums.spreadFaults.estimateOtherRate(sums.getFabricFlows(band), band),
         band == Severity.MILD
             ? 1
             : CentralSwitches.estimateOtherRate(
-                topology, counts, band, pooled.getDispersion(/* isHostLink= */ false, band)));
+                topology, counts, sums, band, dispersions[BAND_COUNT + band]));
   }
 
   /**
    * Sets each level's rate to the higher of the pooled rate and that of this window's healthy
    * flows.
    */
-  public void setLevelRates(double[] outlierCounts, double scoredCount, double recordCount) {
+  public void setLevelRates(FabricRates pooled, double[] outlierCounts, double scoredCount, double recordCount) {
     for (int level = 1; level < Severity.LEVEL_COUNT; level++) {
       double exposure = level == Severity.STALLED_LEVEL ? recordCount : scoredCount;
       levelRates[level] =
@@ -347,7 +372,7 @@ public final class NullModel {
   /**
    * Learns the Pearson dispersion of the links but {@code ignoredLinks}, with clipped residuals.
    */
-  public void learnDispersion(LinkCounts counts, BitSet ignoredLinks) {
+  public void learnDispersion(FabricRates pooled, LinkCounts counts, BitSet ignoredLinks) {
     IntToDoubleFunction mildRates =
         directedLink ->
             bandRates[Severity.MILD]
@@ -358,13 +383,11 @@ public final class NullModel {
       pooled.coreHeterogeneity.learnWindow(
           counts, mildRates, ignoredLinks, hostCount, topology.getLinkCount());
     }
-    learnDispersion(counts, ignoredLinks, 0, topology.getHostLinkCount(), true);
-    learnDispersion(
-        counts, ignoredLinks, topology.getHostLinkCount(), topology.getLinkCount(), false);
+    learnDispersion(pooled, counts, ignoredLinks, 0, topology.getHostLinkCount(), true);
+    learnDispersion(pooled, counts, ignoredLinks, topology.getHostLinkCount(), topology.getLinkCount(), false);
   }
 
-  private void learnDispersion(
-      LinkCounts counts, BitSet ignoredLinks, int firstLink, int endLink, boolean isHostLink) {
+  private void learnDispersion(FabricRates pooled, LinkCounts counts, BitSet ignoredLinks, int firstLink, int endLink, boolean isHostLink) {
     int step = 1 + (endLink - firstLink) / 20_000;
     for (int band = 0; band < BAND_COUNT; band++) {
       double dispersion =
@@ -390,52 +413,7 @@ public final class NullModel {
     return exposure > 0 ? (count - Math.sqrt(count)) / exposure : 0;
   }
 
-  private void addExcess(int directedLink) {
-    int link = directedLink >> 1;
-    float[] rates = hasExcess(link) ? excessRatesByLink.get(link) : new float[2 * BAND_COUNT];
-    if (estimateExcess(directedLink, rates)) {
-      excessRatesByLink.put(link, rates);
-      excessLinks.set(link);
-    }
-  }
 
-  /**
-   * Tests the baseline's outliers against the fabric's rate, less one so that no single flow
-   * counts.
-   */
-  private boolean estimateExcess(int directedLink, float[] excessRates) {
-    int age = baselines.getAge(directedLink >> 1);
-    int offset = (directedLink & 1) * BAND_COUNT;
-    boolean hasExcess = false;
-    for (int band = 0; band < BAND_COUNT; band++) {
-      double count = baselines.getMeanOutlierCount(directedLink, band) * age;
-      if (count <= 1) {
-        continue;
-      }
-      double exposure = baselines.getMeanExposure(directedLink, band) * age;
-      double expected = exposure * bandRates[band];
-      // The Gaussian approximation bounds the evidence, and saves nearly all logarithms.
-      double surplus = count - 1 - expected;
-      if (surplus * Math.abs(surplus) > 2 * MIN_EXCESS_EVIDENCE * expected
-          && FastLog.computeExcessEvidence(count - 1, expected) > MIN_EXCESS_EVIDENCE
-          && exposure > 0) {
-        excessRates[offset + band] =
-            (float) Math.min(1, (count - expected) / exposure * MIN_TOLERANCES[band]);
-        hasExcess = true;
-      }
-    }
-    if (hasExcess) {
-      float mild = excessRates[offset + Severity.MILD];
-      float medium = excessRates[offset + Severity.MEDIUM];
-      float severe = excessRates[offset + Severity.SEVERE];
-      excessRates[offset + Severity.MILD] = Math.max(mild, ADJACENT_BAND_SHARE * medium);
-      excessRates[offset + Severity.MEDIUM] =
-          Math.max(Math.max(medium, mild * mild), ADJACENT_BAND_SHARE * Math.max(mild, severe));
-      excessRates[offset + Severity.SEVERE] =
-          Math.max(
-              severe,
-              Math.max(medium, ADJACENT_BAND_SHARE) * excessRates[offset + Severity.MEDIUM]);
-    }
-    return hasExcess;
-  }
+
+
 }

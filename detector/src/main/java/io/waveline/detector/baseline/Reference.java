@@ -124,8 +124,8 @@ final class Reference {
 
   /** Takes in one window, and returns whether it has restored the link's baseline. */
   boolean advanceWindow(
-      Topology topology, int link, LearnedWindow window, HostOffsets referenceOffsets) {
-    boolean isFrozen = window.frozenLinks().get(link);
+      int link, LearnedWindow window, HostOffsets referenceOffsets) {
+    boolean isFrozen = window.decisions().frozenLinks().get(link);
     boolean isBusy = window.isBusyLink().test(link);
     double departure =
         computeDeparture(
@@ -139,7 +139,7 @@ final class Reference {
     boolean hasEnded = detectEnd(link, window);
     boolean hasDeparted = departure >= MIN_RATE_LIMIT || offsetFall >= OFFSET_SLACK;
     // Only flows that fit the reference can end an advisory, so any doubt restores it.
-    if (window.hasLearnedAdvisory().test(link)
+    if (window.decisions().learnedAdvisoryLinks().get(link)
         ? hasEnded || (settlingWindowCount == 0 && !hasDeparted)
         : hasEnded && hasDeparted) {
       rateLimit = MIN_RATE_LIMIT;
@@ -168,7 +168,7 @@ final class Reference {
     return !isBusy
         && !isAccepted
         && !isFrozen
-        && ParallelBaselines.findRates(topology, link, baseline, window)
+        && ParallelBaselines.findRates(link, baseline, window)
             .map(rates -> restoreParallelRates(link, rates, window))
             .orElse(false);
   }
@@ -259,7 +259,7 @@ final class Reference {
   private boolean detectEnd(int link, LearnedWindow window) {
     // Under offsets that fit it, a slow host has the outliers of a healthy one.
     double minRate =
-        window.hasLearnedAdvisory().test(link) ? window.model().getFabricRate(Severity.MILD) : 0;
+        window.decisions().learnedAdvisoryLinks().get(link) ? window.model().getFabricRate(Severity.MILD) : 0;
     for (int direction = 0; direction < 2; direction++) {
       float recordCount = window.counts().getExposure(link, direction, Severity.MILD);
       float outlierCount = 0;
@@ -279,7 +279,7 @@ final class Reference {
                   0,
                   endScores[direction]
                       + logRatio / window.model().getDispersion(link, Severity.MILD));
-      if (!window.frozenLinks().get(link) && endScores[direction] < ENDED_EVIDENCE / 4) {
+      if (!window.decisions().frozenLinks().get(link) && endScores[direction] < ENDED_EVIDENCE / 4) {
         recentOutlierCounts[direction] =
             RECENT_RETENTION * recentOutlierCounts[direction] + outlierCount;
         recentRecordCounts[direction] =

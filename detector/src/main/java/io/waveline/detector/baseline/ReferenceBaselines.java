@@ -1,5 +1,7 @@
 package io.waveline.detector.baseline;
 
+import java.util.stream.IntStream;
+import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.scoring.LogThroughput;
@@ -26,7 +28,7 @@ public final class ReferenceBaselines {
   private final HostOffsets offsets;
 
   /** By link. The reference of any other link is the fabric's rate. */
-  private final Map<Integer, Reference> references = new TreeMap<>();
+  private final TreeMap<Integer, Reference> references = new TreeMap<>();
 
   private ReferenceBaselines(HostOffsets offsets) {
     this.offsets = offsets;
@@ -44,40 +46,37 @@ public final class ReferenceBaselines {
         .forEach(
             link -> references.computeIfAbsent(link, _ -> new Reference(window.baselines(), link)));
     BitSet restoredLinks = new BitSet();
-    BitSet crossedLinks = new BitSet();
+    
     references.forEach(
         (link, reference) -> {
-          if (window.acceptedLinks().get(link)) {
+          if (window.decisions().acceptedLinks().get(link)) {
             reference.acceptChange(link, window.baselines(), window.model());
           }
-          if (reference.isSpreading()) {
-            window.listCrossedLinks().apply(link).forEach(crossedLinks::set);
-          }
-          if (!window.isImpairedLink().test(link)
+          
+          if (!window.decisions().impairedLinks().get(link)
               && window.baselines().getAge(link) >= REFERENCE_AGE / 2) {
-            restoredLinks.set(link, reference.advanceWindow(topology, link, window, offsets));
+            restoredLinks.set(link, reference.advanceWindow(link, window, offsets));
           }
         });
-    window
-        .healthyOffsets()
+    window.decisions().healthyOffsets()
         .forEach(
             (link, healthy) -> {
               unlearnFault(link, healthy, window);
               restoredLinks.set(link);
             });
     // While an offset crept down, the baseline would learn that most flows are outliers.
-    window.offsetFalls().forEach(window.hosts()::lowerOffsets);
+    window.decisions().offsetFalls().forEach(window.hosts()::lowerOffsets);
 
     // The other links of the slow flows have learned them too, and would explain them.
     references.forEach(
         (link, reference) -> {
-          if (crossedLinks.get(link) && !reference.isAccepted()) {
+          if (window.decisions().crossedLinks().get(link) && !reference.isAccepted()) {
             reference.restoreRates(link, window);
           }
         });
-    departedLinks.or(window.frozenLinks());
+    departedLinks.or(window.decisions().frozenLinks());
     references.keySet().stream()
-        .filter(window.hasLearnedAdvisory()::test)
+        .filter(window.decisions().learnedAdvisoryLinks()::get)
         .forEach(departedLinks::set);
     references
         .entrySet()
@@ -145,13 +144,34 @@ public final class ReferenceBaselines {
     return reference != null && reference.isAccepted();
   }
 
+  /** Returns the links whose slow flows show the other links that have learned them. */
+  public BitSet findSpreadingLinks() {
+    BitSet links = new BitSet();
+    references.forEach((link, reference) -> links.set(link, reference.isSpreading()));
+    return links;
+  }
+
+  /**
+   * Returns the core links that {@link #advanceWindow} can compare with their parallel links, apart
+   * from the candidates.
+   */
+  public BitSet findComparedLinks(LinkBaselines baselines, ExcessRates excesses) {
+    BitSet links = new BitSet();
+    IntStream.concat(
+            excesses.copyLinks().stream().filter(link -> baselines.getAge(link) >= REFERENCE_AGE),
+            references.keySet().stream().mapToInt(Integer::intValue))
+        .filter(baselines.getLinks().getSwitchLinks()::contains)
+        .forEach(links::set);
+    return links;
+  }
+
   /** Also lets the reference offsets follow hosts that are new or have become faster. */
   private BitSet findDepartedLinks(Topology topology, LearnedWindow window) {
-    BitSet links = (BitSet) window.changedLinks().clone();
-    links.or(window.acceptedLinks());
+    BitSet links = (BitSet) window.decisions().changedLinks().clone();
+    links.or(window.decisions().acceptedLinks());
     // A core link has no offsets, so it can depart only by an excess.
     BitSet testedLinks = window.model().copyExcessLinks();
-    testedLinks.set(0, topology.getHostLinkCount());
+    offsets.getLinks().listHostRanges().forEach(range -> testedLinks.set(range.start(), range.end()));
     BitSet referencedLinks = new BitSet();
     references.keySet().forEach(referencedLinks::set);
     for (int link = testedLinks.nextSetBit(0); link >= 0; link = testedLinks.nextSetBit(link + 1)) {
@@ -194,8 +214,15 @@ public final class ReferenceBaselines {
         (entry, _) -> entry.getValue().writeTo(writer.writeVarLong(entry.getKey())));
   }
 
-  public static ReferenceBaselines readFrom(BinaryReader reader, int version) {
-    ReferenceBaselines baselines = new ReferenceBaselines(HostOffsets.readFrom(reader));
+  /** Takes the references of {@code links} from {@code source}, which keeps sharing them. */
+  public void addLinks(ReferenceBaselines source, RangeIndex links) {
+    offsets.copyLinks(source.offsets, links);
+    links.listRanges().forEach(range -> references.putAll(source.references.subMap(range.start(), range.end())));
+  }
+
+  /** Reads references that were written with the index {@code links}. */
+  public static ReferenceBaselines readFrom(BinaryReader reader, int version, RangeIndex links) {
+    ReferenceBaselines baselines = new ReferenceBaselines(HostOffsets.readFrom(reader, links));
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       baselines.references.put(reader.readVarInt(), Reference.readFrom(reader, version));
     }

@@ -1,5 +1,7 @@
 package io.waveline.detector.candidate;
 
+import io.waveline.detector.baseline.LearnDecisions;
+import io.waveline.detector.baseline.ParallelBaselines;
 import io.waveline.detector.attribution.causes.CountCause;
 import io.waveline.detector.attribution.model.FlowSelection;
 import io.waveline.detector.attribution.sample.LinkFlow;
@@ -46,7 +48,7 @@ public final class BaselineFreezer {
   private static final double FREEZE_EVIDENCE = 4;
 
   /** Before this age no baseline is frozen, and a host's outliers only show that it is slow. */
-  static final int MIN_FROZEN_AGE = 5;
+  public static final int MIN_FROZEN_AGE = 5;
 
   static final int MAX_FROZEN_WINDOWS = FabricRates.MEMORY_WINDOWS;
 
@@ -96,40 +98,58 @@ public final class BaselineFreezer {
         candidate.getLink(), new BaselineChange(candidate, observation).isStartUpFault());
   }
 
-  /** Returns what the baselines and the offsets of {@code hosts} may learn from this window. */
-  public LearnedWindow describeLearning(
-      HostOffsets hosts, Map<Integer, HostOffsets.Pair> healthyOffsets) {
-    Map<Integer, WindowEvidence> evidenceByLink =
-        evidences.stream()
-            .collect(Collectors.toMap(evidence -> evidence.link, evidence -> evidence));
+  /**
+   * Returns what the baselines and the host offsets may learn from this window.
+   *
+   * @param spreadingLinks see {@link ReferenceBaselines#findSpreadingLinks}
+   * @param comparedLinks see {@link ReferenceBaselines#findComparedLinks}
+   */
+  public LearnDecisions decideLearning(
+      Map<Integer, HostOffsets.Pair> healthyOffsets, BitSet spreadingLinks, BitSet comparedLinks) {
+    Topology topology = observation.getTopology();
     BitSet allFrozenLinks = (BitSet) frozenLinks.clone();
     allFrozenLinks.or(crossedLinks);
-    return new LearnedWindow(
-        observation.counts(),
-        observation.model(),
-        observation.baselines(),
-        hosts,
+    lifecycle.getAdvisedLinks().stream()
+        .filter(lifecycle::keepsBaseline)
+        .forEach(allFrozenLinks::set);
+    observation.listUnobservedLinks().forEach(allFrozenLinks::set);
+    MultihomedHosts.addSiblings(topology, acceptedLinks);
+    BitSet parallelTestedLinks =
+        collectLinks(IntStream.concat(comparedLinks.stream(), changedLinks.stream()));
+    parallelTestedLinks.andNot(allFrozenLinks);
+    return new LearnDecisions(
         allFrozenLinks,
+        findDriftingLinks(),
         changedLinks,
         acceptedLinks,
-        offsetFalls,
-        healthyOffsets,
-        link -> lifecycle.keepsBaseline(link) || observation.isUnobserved(link),
-        watchlist.slowHosts::hasLearnedAdvisory,
-        this::isBusy,
-        link ->
-            Stream.ofNullable(evidenceByLink.get(link))
+        collectLinks(
+            IntStream.concat(
+                lifecycle.listImpairedLinks().filter(lifecycle::keepsBaseline),
+                observation.listUnobservedLinks().filter(observation::isUnobserved))),
+        collectLinks(
+            watchlist.slowHosts.copyLinks().stream().filter(watchlist::hasLearnedAdvisory)),
+        collectLinks(
+            evidences.stream()
+                .filter(evidence -> spreadingLinks.get(evidence.link))
                 .flatMap(evidence -> evidence.members.stream())
                 .flatMapToInt(member -> IntStream.of(member.flow.record.hops()))
-                .map(hop -> hop >> 2));
+                .map(hop -> hop >> 2)),
+        offsetFalls,
+        healthyOffsets,
+        ParallelBaselines.findMedianRates(topology, parallelTestedLinks, observation.baselines()));
   }
+
+  private static BitSet collectLinks(IntStream links) {
+    return links.collect(BitSet::new, BitSet::set, BitSet::or);
+  }
+
 
   /**
    * Returns the links of the hosts whose offsets learn although another link's slow flows freeze
    * their baselines. The error of a frozen offset would otherwise accumulate as evidence for as
    * long as that cause lasts.
    */
-  public BitSet findDriftingLinks() {
+  private BitSet findDriftingLinks() {
     BitSet links = (BitSet) driftingLinks.clone();
     MultihomedHosts.addSiblings(observation.getTopology(), links);
     BitSet excludedLinks = (BitSet) frozenLinks.clone();
@@ -139,35 +159,30 @@ public final class BaselineFreezer {
     return links;
   }
 
-  private boolean isBusy(int link) {
-    double usualUtilization =
-        Math.max(
-            observation.capacities().getUsualUtilization(2 * link),
-            observation.capacities().getUsualUtilization(2 * link + 1));
-    return usualUtilization * Math.max(1, observation.model().getLoadFactor())
-        >= Incasts.FLOOD_UTILIZATION;
-  }
+
 
   /**
-   * The hosts below a link that was faulty from the start have learned its slow flows as their own.
-   * Inference runs beside readers of the baselines, so call this after those have finished.
+   * Returns the links whose baselines must start anew, and freezes them. The hosts below a link that
+   * was faulty from the start have learned its slow flows as their own.
    */
-  public void clearHostBaselines() {
-    startUpFaultLinks.stream()
-        .map(link -> Siblings.getEndDevice(observation.getTopology(), link, 0))
-        .forEach(this::clearHostBaselines);
+  public BitSet freezeClearedLinks() {
+    Topology topology = observation.getTopology();
+    BitSet clearedLinks =
+        collectLinks(
+            startUpFaultLinks.stream()
+                .map(link -> Siblings.getEndDevice(topology, link, 0))
+                .flatMap(topology::listLinks)
+                .filter(link -> topology.isHostLink(link) && !lifecycle.isImpaired(link)));
+    frozenLinks.or(clearedLinks);
+    return clearedLinks;
   }
 
-  private void clearHostBaselines(int device) {
-    Topology topology = observation.getTopology();
-    for (int port = 0; port < topology.getPortCount(device); port++) {
-      int link = topology.getEgressLink(device, port) >> 1;
-      if (topology.isHostLink(link) && !lifecycle.isImpaired(link)) {
-        observation.baselines().copyLink(new LinkBaselines(1), 0, link, false);
-        frozenLinks.set(link);
-      }
-    }
+  private boolean isYoung(int link) {
+    return observation.scans().youngLinks().get(link);
   }
+
+
+
 
   /** The other links of a cause's slow flows must not learn those flows as their own baseline. */
   private void freezeCrossedLinks(WindowEvidence evidence) {
@@ -190,7 +205,7 @@ public final class BaselineFreezer {
           index++) {
         int link = record.hops()[index] >> 2;
         if (link != evidence.link
-            && (isCoreCause || observation.baselines().getAge(link) >= MIN_FROZEN_AGE)) {
+            && (isCoreCause || !isYoung(link))) {
           crossedLinks.set(link);
         }
       }
@@ -206,7 +221,7 @@ public final class BaselineFreezer {
     IntStream.of(2 * link, 2 * link + 1)
         .map(topology::getSourceDevice)
         .flatMap(topology::listLinks)
-        .filter(other -> other != link && observation.baselines().getAge(other) >= MIN_FROZEN_AGE)
+        .filter(other -> other != link && !isYoung(other))
         .forEach(crossedLinks::set);
   }
 
@@ -219,7 +234,7 @@ public final class BaselineFreezer {
         int link = hop >> 2;
         if (!observation.getTopology().isHostLink(evidence.link)
             && observation.getTopology().isHostLink(link)
-            && observation.baselines().getAge(link) >= MIN_FROZEN_AGE) {
+            && !isYoung(link)) {
           crossedLinks.set(link);
         }
       }

@@ -1,5 +1,6 @@
 package io.waveline.detector.candidate;
 
+import java.util.BitSet;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.topology.TopologyChange;
@@ -42,6 +43,13 @@ public final class SlowHosts {
     return entry != null && entry.isLearned;
   }
 
+  /** Returns the links that have a slowdown. */
+  public BitSet copyLinks() {
+    BitSet links = new BitSet();
+    entriesByLink.keySet().forEach(links::set);
+    return links;
+  }
+
   /** The link must have a slowdown. */
   void learnAdvisory(int link) {
     entriesByLink.put(link, new Entry(Objects.requireNonNull(findSlowdown(link)), true));
@@ -51,7 +59,7 @@ public final class SlowHosts {
    * Removes the links that fail {@code isRetained}, and ends the learning of the advisories whose
    * links fail {@code isLearned}.
    */
-  void retainLinks(IntPredicate isRetained, IntPredicate isLearned) {
+  public void retainLinks(IntPredicate isRetained, IntPredicate isLearned) {
     entriesByLink.keySet().removeIf(link -> !isRetained.test(link));
     entriesByLink.replaceAll(
         (link, entry) -> new Entry(entry.slowdown, entry.isLearned && isLearned.test(link)));

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The bounded set of links whose outlier flows are fetched and explained, open alarms included. */
 public final class Watchlist implements WatchedLinks {
-  private static final int MAX_CANDIDATE_COUNT = 2048;
+  public static final int MAX_CANDIDATE_COUNT = 2048;
 
   /** The host candidates that a warm-up window passes on to the next. */
   private static final int MAX_WARM_UP_HOST_COUNT = 128;
@@ -168,7 +168,7 @@ public final class Watchlist implements WatchedLinks {
     }
     audits.getLinks().forEach(link -> candidates.computeIfAbsent(link, Candidate::new));
     candidates.forEach((link, candidate) -> candidate.setAudited(audits.findAudit(link) != null));
-    candidates.keySet().forEach(link -> CandidateFilter.resetLink(observation.baselines(), link));
+    
     candidates.keySet().forEach(observation.model()::adaptToLink);
     int[] links = candidates.keySet().stream().mapToInt(Integer::intValue).toArray();
     BitSet thinnedLinks = new BitSet();
@@ -413,13 +413,19 @@ public final class Watchlist implements WatchedLinks {
     Optional.ofNullable(candidates.get(link)).ifPresent(Candidate::resetEvidence);
   }
 
-  /** Call this after {@code references} have taken in the window. */
-  public void retainSlowHosts(
-      ReferenceBaselines references, LinkBaselines baselines, BitSet advisedLinks) {
-    slowHosts.retainLinks(
-        link -> candidates.containsKey(link) || references.mayHaveDeparted(link, baselines),
-        link -> advisedLinks.get(link) && references.hasAcceptedChange(link));
+  /** Returns the links that {@link #selectCandidates} considers even without a hit. */
+  public BitSet findRankedLinks(Topology topology) {
+    BitSet links = audits.copyLinks();
+    advisories.listLeadingLinks(topology).forEach(links::set);
+    for (Candidate candidate : candidates.values()) {
+      links.set(candidate.getLink());
+      if (!candidate.hasAlarm() && candidate.getScore() >= MIN_COMPARED_SCORE) {
+        candidate.getLocation().findTiedLinks().forEach(links::set);
+      }
+    }
+    return links;
   }
+
 
   public boolean containsLink(int link) {
     return candidates.containsKey(link);

@@ -29,8 +29,7 @@ final class NearbyQueues {
   /** The candidate's share of slow flows, relative to the congested link's. */
   private static final double MAX_DILUTION = 0.5;
 
-  /** A full queue slows the flows that fill it, so one window can export as little as this. */
-  private static final double MIN_QUEUE_UTILIZATION = 0.5;
+  
 
   private final Observation observation;
   private final Topology topology;
@@ -65,13 +64,7 @@ final class NearbyQueues {
         }
       }
     }
-    // Links that an incast fills together share its slow flows, so none of them need be a cause.
-    if (!candidates.isEmpty()) {
-      Incasts.findSurges(observation)
-          .filter(
-              link -> !topology.isHostLink(link >> 1) && Incasts.isFilledBySurge(link, observation))
-          .forEach(fullLinks::set);
-    }
+    
   }
 
   Optional<AttributionInput.NearbyQueue> findQueue(WindowEvidence evidence) {
@@ -124,12 +117,7 @@ final class NearbyQueues {
    * attributed to congestion. Their load shows it anyway.
    */
   private boolean isFull(int directedLink) {
-    double utilization = observation.getUtilization(directedLink);
-    return fullLinks.get(directedLink)
-        || (utilization >= MIN_QUEUE_UTILIZATION
-            && utilization
-                >= observation.capacities().getUsualUtilization(directedLink)
-                    + SwitchEvidence.BUSY_RISE);
+    return fullLinks.get(directedLink) || observation.scans().fullDirectedLinks().get(directedLink);
   }
 
   private double getOutlierShare(int link, int direction) {

@@ -74,7 +74,7 @@ public final class Reports {
     List<Findings.Congestion> congestion = new ArrayList<>();
     List<Findings.SlowService> services = new ArrayList<>();
     Map<Integer, Double> floodedLinks =
-        observation.isWarmingUp() ? new TreeMap<>() : Incasts.findFloodedLinks(observation);
+        new TreeMap<>(observation.isWarmingUp() ? Map.of() : observation.scans().floodedLinks());
     floodedLinks.keySet().removeIf(observation.context().getMaintainedLinks()::containsLink);
     Set<Set<Integer>> publishedSets = new HashSet<>();
     Map<Integer, Integer> linkCountsBySwitch = new LinkedHashMap<>();

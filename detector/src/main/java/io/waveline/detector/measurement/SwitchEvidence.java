@@ -145,6 +145,15 @@ public final class SwitchEvidence {
         .toList();
   }
 
+  /** Returns the links whose rows {@link #listHits} can read, and those that it can return. */
+  public IntStream listExaminedLinks() {
+    return IntStream.concat(
+        IntStream.concat(
+            lowLoadStartsMs.keySet().stream().mapToInt(Integer::intValue),
+            sources.stream().flatMapToInt(FaultSource::listSuspectedLinks)),
+        ports.listTrackedLinks());
+  }
+
   public void advanceWindow(
       DeficitSample sample,
       PortSummary summary,

@@ -1,5 +1,11 @@
 package io.waveline.detector.observation;
 
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.rounds.Codecs;
+import java.util.List;
+import io.waveline.detector.rounds.RangeIndex;
+import java.util.TreeMap;
 import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.baseline.LinkScans;
 import io.waveline.detector.scoring.FabricLayout;
@@ -58,34 +64,111 @@ public final class Capacities {
   /** By link whose ports contradict the inventory: their lower speed. Either may be wrong. */
   private final Int2DoubleMap contradictedSpeedsGbps = new Int2DoubleOpenHashMap();
 
-  private final UsualLoads hostLoads;
+  /** By link: its stated utilization. */
+private final Map<Integer, Float> overloadedLinks;
+
+private final UsualLoads hostLoads;
   private final UsualLoads coreLoads;
 
   /** The mean and the highest stated utilization of a sample of one class of links. */
   private record UsualLoads(double mean, double max) {}
 
-  public Capacities(
+  private Capacities(
       Topology topology,
       LinkBaselines baselines,
+      UsualLoads hostLoads,
+      UsualLoads coreLoads,
       BitSet unknownLoadSwitches,
       BitSet transitSwitches,
-      Map<Integer, Float> portSpeedsGbps) {
-    this.unknownLoadSwitches = unknownLoadSwitches;
-    this.transitSwitches = transitSwitches;
+      Map<Integer, Float> overloadedLinks) {
     this.topology = topology;
     this.baselines = baselines;
+    this.hostLoads = hostLoads;
+    this.coreLoads = coreLoads;
+    this.unknownLoadSwitches = unknownLoadSwitches;
+    this.transitSwitches = transitSwitches;
+    this.overloadedLinks = overloadedLinks;
+  }
+
+  /**
+   * Returns the capacities that follow from the baselines alone.
+   *
+   * @param overloadedLinks the {@link #findOverloadedLinks} of all partitions, in ascending order
+   */
+  public static Capacities sampleBaselines(
+      Topology topology, LinkBaselines baselines, Map<Integer, Float> overloadedLinks) {
+    return new Capacities(
+        topology,
+        baselines,
+        sampleLoads(baselines, 0, 2 * topology.getHostLinkCount()),
+        sampleLoads(baselines, 2 * topology.getHostLinkCount(), topology.getDirectedLinkCount()),
+        new BitSet(),
+        new BitSet(),
+        overloadedLinks);
+  }
+
+  /** Returns a copy with what exporters and port counters show about loads and speeds. */
+  public Capacities withSwitchReports(
+      BitSet unknownLoadSwitches, BitSet transitSwitches, Map<Integer, Float> portSpeedsGbps) {
+    Capacities copy =
+        new Capacities(
+            topology,
+            baselines,
+            hostLoads,
+            coreLoads,
+            unknownLoadSwitches,
+            transitSwitches,
+            overloadedLinks);
     portSpeedsGbps.forEach(
         (link, speedGbps) -> {
           double ratio = speedGbps / LinkSpeeds.getSpeedGbps(topology, link);
           // The counters of a bundle may state the speed of one member, which its load exceeds.
           if (!topology.isSpeedVerified(link)
-              && getStatedUtilization(link) < MAX_FABRIC_UTILIZATION * ratio) {
-            contradictedSpeedsGbps.put((int) link, (double) speedGbps);
+              && getStatedUtilization(baselines, link) < MAX_FABRIC_UTILIZATION * ratio) {
+            copy.contradictedSpeedsGbps.put((int) link, (double) speedGbps);
           }
         });
-    hostLoads = sampleLoads(0, 2 * topology.getHostLinkCount());
-    coreLoads = sampleLoads(2 * topology.getHostLinkCount(), topology.getDirectedLinkCount());
+    return copy;
   }
+
+  /** Returns the stated utilization of each link of a partition that is more than full. */
+  public static Map<Integer, Float> findOverloadedLinks(LinkBaselines baselines) {
+    Map<Integer, Float> utilizations = new TreeMap<>();
+    LinkScans.findBusyLinks(baselines, MAX_LINK_UTILIZATION)
+        .map(directedLink -> directedLink >> 1)
+        .filter(link -> getStatedUtilization(baselines, link) > MAX_LINK_UTILIZATION)
+        .forEach(link -> utilizations.put(link, getStatedUtilization(baselines, link)));
+    return utilizations;
+  }
+
+  /** Encodes what a partition needs to judge its links, and so not the overloaded links. */
+  public byte[] encode() {
+    BinaryWriter writer = new BinaryWriter();
+    for (UsualLoads loads : List.of(hostLoads, coreLoads)) {
+      writer.writeDouble(loads.mean).writeDouble(loads.max);
+    }
+    Codecs.writeBitSet(writer, unknownLoadSwitches);
+    Codecs.writeBitSet(writer, transitSwitches);
+    RangeIndex.of(topology)
+        .writeMap(writer, contradictedSpeedsGbps, (speedGbps, _) -> writer.writeDouble(speedGbps));
+    return writer.toByteArray();
+  }
+
+  public static Capacities decode(byte[] encoded, Topology topology, LinkBaselines baselines) {
+    BinaryReader reader = new BinaryReader(encoded);
+    Capacities capacities =
+        new Capacities(
+            topology,
+            baselines,
+            new UsualLoads(reader.readDouble(), reader.readDouble()),
+            new UsualLoads(reader.readDouble(), reader.readDouble()),
+            Codecs.readBitSet(reader),
+            Codecs.readBitSet(reader),
+            Map.of());
+    capacities.contradictedSpeedsGbps.putAll(RangeIndex.readMap(reader, BinaryReader::readDouble));
+    return capacities;
+  }
+
 
   /** Returns the bytes that fill one direction of {@code link} for a window. */
   public double getCapacityBytes(int link) {
@@ -116,14 +199,9 @@ public final class Capacities {
 
   /** Reports the speeds that are in another unit, or that the usual loads contradict. */
   public void addProblems(InputProblem.Collector problems) {
-    int[] overloadedLinks =
-        LinkScans.findBusyLinks(baselines, MAX_LINK_UTILIZATION)
-            .map(directedLink -> directedLink >> 1)
-            .filter(link -> getStatedUtilization(link) > MAX_LINK_UTILIZATION)
-            .distinct()
-            .toArray();
+    
     double maxUtilization =
-        overloadedLinks.length > MAX_NOISY_LINK_SHARE * topology.getLinkCount()
+        overloadedLinks.size() > MAX_NOISY_LINK_SHARE * topology.getLinkCount()
             ? MAX_LINK_UTILIZATION
             : MAX_NOISY_UTILIZATION;
     for (int link : FabricLayout.of(topology).getLinksWithOtherUnit()) {
@@ -133,12 +211,11 @@ public final class Capacities {
       problems.addSubject(
           Kind.OVERSTATED_SPEEDS, topology.getLinkId(link), contradictedSpeedsGbps.get(link));
     }
-    for (int link : overloadedLinks) {
-      if (getStatedUtilization(link) > maxUtilization) {
-        problems.addSubject(
-            Kind.OVERLOADED_LINKS, topology.getLinkId(link), getStatedUtilization(link));
-      }
-    }
+    overloadedLinks.forEach((link, statedUtilization) -> {
+ if (statedUtilization > maxUtilization) {
+ problems.addSubject(Kind.OVERLOADED_LINKS, topology.getLinkId(link), statedUtilization);
+ }
+ });
     double utilization = Math.max(hostLoads.mean, coreLoads.mean);
     if (topology.getHostLinkCount() >= MIN_LOADED_HOST_COUNT
         && utilization > 0
@@ -169,6 +246,10 @@ public final class Capacities {
   }
 
   private double getStatedUtilization(int link) {
+ return getStatedUtilization(baselines, link);
+}
+
+private static float getStatedUtilization(LinkBaselines baselines, int link) {
     return Math.max(
         baselines.getMeanUtilization(2 * link), baselines.getMeanUtilization(2 * link + 1));
   }
@@ -209,7 +290,7 @@ public final class Capacities {
   }
 
   /** Leaves out single links with a misstated speed. The odd step visits both directions. */
-  private UsualLoads sampleLoads(int firstDirectedLink, int endDirectedLink) {
+  private static UsualLoads sampleLoads(LinkBaselines baselines,int firstDirectedLink, int endDirectedLink) {
     int step = (endDirectedLink - firstDirectedLink) / MAX_SAMPLE_SIZE | 1;
     double[] utilizations =
         IntStream.iterate(firstDirectedLink, link -> link < endDirectedLink, link -> link + step)

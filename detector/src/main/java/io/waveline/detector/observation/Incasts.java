@@ -38,63 +38,62 @@ public final class Incasts {
   }
 
   /** Returns whether {@code directedLink} has far more new flows than usual in this window. */
-  public static boolean hasSurge(int directedLink, Observation observation) {
-    return observation.baselines().getAge(directedLink >> 1) > 0
+  public static boolean hasSurge(int directedLink, LinkView view) {
+    return view.baselines().getAge(directedLink >> 1) > 0
         && isSurge(
-            observation.counts().getArrivalCount(directedLink),
-            observation.getExpectedArrivalCount(directedLink));
+            view.counts().getArrivalCount(directedLink),
+            view.getExpectedArrivalCount(directedLink));
   }
 
   /** Returns the directed links for which {@link #hasSurge} holds. */
-  public static IntStream findSurges(Observation observation) {
+  private static IntStream findSurges(LinkView view) {
     return LinkScans.findSurges(
-            observation.baselines(),
-            observation.counts(),
-            SURGE_FACTOR * observation.model().getArrivalFactor(),
-            MIN_SURGE_COUNT,
-            observation.parallelism())
-        .filter(link -> hasSurge(link, observation));
+            view.baselines(),
+            view.counts(),
+            SURGE_FACTOR * view.model().getArrivalFactor(),
+            MIN_SURGE_COUNT)
+        .filter(link -> hasSurge(link, view));
   }
 
   /** Returns whether a surge of new flows fills {@code directedLink}. */
-  public static boolean isFilledBySurge(int directedLink, Observation observation) {
-    return observation.getUtilization(directedLink) >= FULL_UTILIZATION
-        && hasSurge(directedLink, observation);
+  public static boolean isFilledBySurge(int directedLink, LinkView view) {
+    return view.getUtilization(directedLink) >= FULL_UTILIZATION
+        && hasSurge(directedLink, view);
   }
 
   /**
    * Returns the utilization of the links that a surge fills, and of the host links that it may fill
    * in bursts. Its flows can be a peer group of their own, in which none is an outlier, so these
-   * links need not be candidates.
+   * links need not be candidates. It scans all links of a partition.
    */
-  public static Map<Integer, Double> findFloodedLinks(Observation observation) {
+  public static Map<Integer, Double> findFloodedLinks(LinkView view) {
     Map<Integer, Double> utilizations = new TreeMap<>();
     IntStream.concat(
-            findSurges(observation),
-            LinkScans.findBusyLinks(observation.baselines(), FLOOD_UTILIZATION))
-        .filter(link -> isFlooded(link, observation.getUtilization(link), observation))
+            findSurges(view),
+            LinkScans.findBusyLinks(view.baselines(), FLOOD_UTILIZATION))
+        .filter(link -> isFlooded(link, view.getUtilization(link), view))
         .forEach(
-            link -> utilizations.merge(link >> 1, observation.getUtilization(link), Math::max));
+            link -> utilizations.merge(link >> 1, view.getUtilization(link), Math::max));
     return utilizations;
   }
 
   /** Returns whether a surge fills {@code directedLink}, be it only in bursts. */
-  public static boolean isFlooded(int directedLink, double utilization, Observation observation) {
-    if (utilization >= FLOOD_UTILIZATION && hasSurge(directedLink, observation)) {
+  public static boolean isFlooded(int directedLink, double utilization, LinkView view) {
+    if (utilization >= FLOOD_UTILIZATION && hasSurge(directedLink, view)) {
       return true;
     }
     if (utilization < MIN_BURST_UTILIZATION
         || (directedLink & 1) == 0
-        || !observation.getTopology().isHostLink(directedLink >> 1)
-        || observation.counts().getArrivalCount(directedLink) < MIN_FLOOD_ARRIVAL_COUNT) {
+        || !view.getTopology().isHostLink(directedLink >> 1)
+        || view.counts().getArrivalCount(directedLink) < MIN_FLOOD_ARRIVAL_COUNT) {
       return false;
     }
-    double usual = observation.capacities().getUsualUtilization(directedLink);
+    double usual = view.capacities().getUsualUtilization(directedLink);
     return (utilization >= FULL_UTILIZATION
             && usual >= FLOOD_UTILIZATION
             && isSurge(
-                observation.counts().getArrivalCount(directedLink),
-                SURGE_FACTOR * observation.counts().getArrivalCount(directedLink ^ 1)))
-        || (utilization >= usual + MIN_BURST_UTILIZATION && hasSurge(directedLink, observation));
+                view.counts().getArrivalCount(directedLink),
+                SURGE_FACTOR * view.counts().getArrivalCount(directedLink ^ 1)))
+        || (utilization >= usual + MIN_BURST_UTILIZATION && hasSurge(directedLink, view));
   }
 }

@@ -1,5 +1,6 @@
 package io.waveline.detector.observation;
 
+import java.util.stream.IntStream;
 import io.waveline.coverage.WindowCoverage;
 import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.rounds.LinkCounts;
@@ -24,13 +25,8 @@ public record SilentRacks(boolean hasSenders, boolean hidesFabricLoad) {
     Topology topology = context.topology();
     boolean hasSenders = false;
     long maintainedHostLinkCount = 0;
-    for (int device = 0; device < topology.getSwitchCount(); device++) {
-      boolean isMaintained = context.getMaintainedLinks().containsDevice(device);
-      if (coverage.recordCountByDevice()[device] > 0
-          || !(isMaintained || coverage.missingRecordsByDevice()[device] > 0)
-          || !FabricLayout.of(topology).isExporting(device)) {
-        continue;
-      }
+    for (int device : listSilentSwitches(context, coverage).toArray()) {
+boolean isMaintained = context.getMaintainedLinks().containsDevice(device);
       int[] hostLinks = topology.listLinks(device).filter(topology::isHostLink).toArray();
       if (hostLinks.length > 0
           && isReachable(device, context)
@@ -43,6 +39,25 @@ public record SilentRacks(boolean hasSenders, boolean hidesFabricLoad) {
         hasSenders,
         (double) maintainedHostLinkCount
             > (1 - WindowCoverage.MIN_COMPLETE_COVERAGE) * topology.getHostLinkCount());
+  }
+
+  /** Returns the links whose rows {@link #findSenders} can read. */
+  public static IntStream listReadLinks(WindowContext context, WindowCoverage coverage) {
+    Topology topology = context.topology();
+    return listSilentSwitches(context, coverage)
+        .flatMap(topology::listLinks)
+        .filter(topology::isHostLink);
+  }
+
+  private static IntStream listSilentSwitches(WindowContext context, WindowCoverage coverage) {
+    FabricLayout layout = FabricLayout.of(context.topology());
+    return IntStream.range(0, context.topology().getSwitchCount())
+        .filter(
+            device ->
+                coverage.recordCountByDevice()[device] <= 0
+                    && (context.getMaintainedLinks().containsDevice(device)
+                        || coverage.missingRecordsByDevice()[device] > 0)
+                    && layout.isExporting(device));
   }
 
   private static boolean isReachable(int device, WindowContext context) {

@@ -1,5 +1,6 @@
 package io.waveline.detector.rounds;
 
+import java.util.Arrays;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.LittleEndian;
@@ -43,6 +44,19 @@ public final class Codecs {
     for (int index = 0; index < target.length; index++) {
       target[index] = reader.readFloat();
     }
+  }
+
+  /** Writes the values without their count. */
+  public static void writeDoubles(BinaryWriter writer, double[] values) {
+    for (double value : values) {
+      writer.writeDouble(value);
+    }
+  }
+
+  /** Fills {@code target} and returns it. */
+  public static double[] readDoubles(BinaryReader reader, double[] target) {
+    Arrays.setAll(target, _ -> reader.readDouble());
+    return target;
   }
 
   /** Writes all low bytes and then all high bytes, which compresses better, without their count. */

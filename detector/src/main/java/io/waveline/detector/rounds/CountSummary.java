@@ -1,5 +1,7 @@
 package io.waveline.detector.rounds;
 
+import io.waveline.detector.partition.PartitionLayout;
+import java.util.stream.Stream;
 import static io.waveline.detector.rounds.LinkRows.BLOCK_ROWS;
 
 import io.waveline.common.BinaryReader;
@@ -86,14 +88,46 @@ public record CountSummary(
   }
 
   /**
-   * Reads the sum of the histograms, which leaves {@code readers} at the input of {@link
-   * LinkCounts}.
+   * Reads the sum of the histograms, which leaves {@code readers} at the row sets.
    */
   public static GroupHistograms readHistograms(List<BinaryReader> readers) {
     GroupHistograms histograms = new GroupHistograms();
     readers.forEach(histograms::addFrom);
     return histograms;
   }
+
+  /**
+   * Consumes the histograms and the row sets, which follow the statistics, and returns the input of
+   * {@link LinkCounts#sumParts} for each link partition. {@code localizerPart} gets the histograms
+   * and empty row sets, so that it can still be merged.
+   */
+  public static List<byte[]> splitRows(
+      BinaryReader reader, PartitionLayout layout, BinaryWriter localizerPart) {
+    int start = reader.getPosition();
+    readHistograms(List.of(reader));
+    localizerPart.writeRaw(reader.getBuffer(), start, reader.getPosition() - start);
+    boolean hasOpaqueFlows = RowBlocks.hasBlock(reader);
+    int capacity = reader.getRemaining() / layout.getLinkPartitionCount();
+    List<BinaryWriter> writers =
+        Stream.generate(() -> new BinaryWriter(capacity).writeBoolean(hasOpaqueFlows))
+            .limit(layout.getLinkPartitionCount())
+            .toList();
+    for (int rowSet = 0; rowSet < ROW_SET_COUNT; rowSet++) {
+      RowBlocks.splitBlocks(reader, layout, writers);
+      RowBlocks.writeEnd(localizerPart);
+    }
+    return writers.stream().map(BinaryWriter::toByteArray).toList();
+  }
+
+  /** Advances past the row sets of the localizer's parts. */
+  public static void skipEmptyRows(List<BinaryReader> readers) {
+    for (int rowSet = 0; rowSet < ROW_SET_COUNT; rowSet++) {
+      if (new RowBlocks(readers).readBlock()) {
+        throw new IllegalArgumentException("the localizer's part of a summary has link rows");
+      }
+    }
+  }
+
 
   /** Writes the encoding of the sum of the summaries that {@code readers} read. */
   public static void merge(List<BinaryReader> readers, BinaryWriter writer) {

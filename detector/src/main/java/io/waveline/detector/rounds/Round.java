@@ -20,6 +20,15 @@ public enum Round {
     return writer.writeByte(ordinal());
   }
 
+  /** Reads the round of {@code summaries}, which must be this one. */
+  public void requireSummaries(List<BinaryReader> summaries) {
+    Round round = readFrom(summaries);
+    if (round != this) {
+      throw new IllegalArgumentException(
+          "expected summaries of the round " + this + ", got " + round);
+    }
+  }
+
   /** Reads the round of one or more summaries, which must all have the same. */
   public static Round readFrom(List<BinaryReader> readers) {
     List<Round> rounds = readers.stream().map(Round::readFrom).distinct().toList();

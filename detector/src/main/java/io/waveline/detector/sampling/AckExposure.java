@@ -19,11 +19,7 @@ final class AckExposure {
 
   AckExposure(Observation observation, long ackFlowCount) {
     this.observation = observation;
-    double recordCount = 0;
-    for (int link = 0; link < observation.getTopology().getHostLinkCount(); link++) {
-      recordCount += observation.counts().getExposure(link, 0, Severity.STALLED);
-    }
-    flowsPerRecord = (double) ackFlowCount / Math.max(1, recordCount);
+    flowsPerRecord = (double) ackFlowCount / Math.max(1, observation.scans().hostRecordCount());
   }
 
   int getDirectedLinkCount() {

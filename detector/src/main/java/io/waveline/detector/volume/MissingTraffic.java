@@ -71,7 +71,7 @@ public final class MissingTraffic implements FaultSource {
   public void advanceWindow(Observation observation) {
 
     drops.entrySet().removeIf(entry -> entry.getValue().hasEnded(entry.getKey(), observation));
-    VolumeDrop.findDroppedLinks(observation)
+    observation.scans().droppedDirectedLinks().stream()
         .forEach(link -> drops.computeIfAbsent(link, key -> VolumeDrop.create(key, observation)));
     measureRoutes(observation);
     if (observation.coverage().isComplete()) {

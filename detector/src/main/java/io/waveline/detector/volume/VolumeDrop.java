@@ -1,5 +1,6 @@
 package io.waveline.detector.volume;
 
+import io.waveline.detector.observation.LinkView;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
@@ -27,7 +28,7 @@ import java.util.stream.LongStream;
  * @param attemptWindowCount the windows with a sampled connection attempt
  * @param missingCount the records that are missing since the onset
  */
-record VolumeDrop(
+public record VolumeDrop(
     long onsetMs,
     float usualCount,
     float usualProbeCount,
@@ -62,22 +63,22 @@ record VolumeDrop(
 
   private static final float UNMEASURED = -1;
 
-  static IntStream findDroppedLinks(Observation observation) {
+  /** Returns the directed links of a partition that have lost most of their records. */
+public static IntStream findDroppedLinks(LinkView view) {
     return LinkScans.findDrops(
-            observation.baselines(),
-            observation.counts(),
+            view.baselines(),
+            view.counts(),
             DROPPED_SHARE,
-            MIN_USUAL_COUNT / 2,
-            observation.parallelism())
-        .filter(link -> hasDropped(link, observation));
+            MIN_USUAL_COUNT / 2)
+        .filter(link -> hasDropped(link, view));
   }
 
-  private static boolean hasDropped(int directedLink, Observation observation) {
-    float usualCount = getUsualCount(directedLink, observation);
+  private static boolean hasDropped(int directedLink, LinkView view) {
+    float usualCount = getUsualCount(directedLink, view);
     // A link in series with one that just has enough records may have slightly fewer.
-    return usualCount >= getMinUsualCount(directedLink, observation) / 2
-        && countRecords(directedLink, 0, observation) < DROPPED_SHARE * usualCount
-        && observation.baselines().getMeanExposure(directedLink, Severity.MILD)
+    return usualCount >= getMinUsualCount(directedLink, view) / 2
+        && countRecords(directedLink, 0, view) < DROPPED_SHARE * usualCount
+        && view.baselines().getMeanExposure(directedLink, Severity.MILD)
             <= (1 - MIN_UNSCORED_SHARE) * usualCount;
   }
 
@@ -263,8 +264,8 @@ record VolumeDrop(
   }
 
   /** {@code firstChannel} is 0 for the flows whose data crosses the link, and 2 for their ACKs. */
-  private static float countRecords(int directedLink, int firstChannel, Observation observation) {
-    return observation
+  private static float countRecords(int directedLink, int firstChannel, LinkView view) {
+    return view
         .counts()
         .getExposure(directedLink >> 1, firstChannel + (directedLink & 1), Severity.STALLED);
   }
@@ -275,15 +276,15 @@ record VolumeDrop(
         .getOutlierCount(directedLink >> 1, directedLink & 1, Severity.STALLED);
   }
 
-  private static float getUsualCount(int directedLink, Observation observation) {
-    return observation.baselines().getMeanExposure(directedLink, Severity.STALLED);
+  private static float getUsualCount(int directedLink, LinkView view) {
+    return view.baselines().getMeanExposure(directedLink, Severity.STALLED);
   }
 
-  private static double getMinUsualCount(int directedLink, Observation observation) {
+  private static double getMinUsualCount(int directedLink, LinkView view) {
     return MIN_USUAL_COUNT
-        * (observation.getTopology().isHostLink(directedLink >> 1)
+        * (view.getTopology().isHostLink(directedLink >> 1)
             ? 1
-            : observation.counts().getTraceStride());
+            : view.counts().getTraceStride());
   }
 
   void writeTo(BinaryWriter writer) {

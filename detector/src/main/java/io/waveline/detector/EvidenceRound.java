@@ -1,0 +1,170 @@
+package io.waveline.detector;
+
+import java.util.Arrays;
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import java.util.BitSet;
+import io.waveline.window.verdict.Details;
+import io.waveline.window.verdict.Diagnostics;
+import io.waveline.detector.rounds.EvidenceQuery;
+import io.waveline.detector.rounds.EvidenceSummary;
+import io.waveline.window.verdict.Findings;
+import io.waveline.detector.sampling.HeaderWindow;
+import io.waveline.detector.inference.Inference;
+import io.waveline.detector.lifecycle.Lifecycle;
+import io.waveline.detector.links.LinkReply;
+import io.waveline.detector.links.LinkRequest;
+import io.waveline.detector.links.LinkSelection;
+import java.util.List;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.localization.PortProfile;
+import io.waveline.detector.localization.Positions;
+import io.waveline.detector.inference.Reports;
+import io.waveline.detector.rounds.Round;
+import io.waveline.detector.partition.RoundRequest;
+import io.waveline.fabric.Topology;
+import io.waveline.detector.candidate.Watchlist;
+import io.waveline.window.WindowContext;
+import io.waveline.detector.ports.WorkingPorts;
+/**
+ * The workers return the candidates' flows, and the partitions the rows that inference reads. The
+ * replies conclude the window.
+ */
+final class EvidenceRound implements DetectorRound {
+  private final WindowScope scope;
+  private final DetectorState state;
+  private final CountedWindow counted;
+  private final FetchedView view;
+  private final Observation observation;
+  private final EvidenceQuery query;
+  private final HeaderWindow headers;
+  private final BitSet candidateLinks = new BitSet();
+  private final RoundRequest request;
+
+  EvidenceRound(
+      WindowScope scope,
+      CountedWindow counted,
+      FetchedView view,
+      Observation observation,
+      EvidenceQuery query) {
+    this.scope = scope;
+    state = scope.getState();
+    this.counted = counted;
+    this.view = view;
+    this.observation = observation;
+    this.query = query;
+    headers =
+        new HeaderWindow(counted.headers(), counted.context(), counted.query().distrustedSwitches());
+    Arrays.stream(query.links()).forEach(candidateLinks::set);
+
+    BinaryWriter workerQuery = new BinaryWriter().writeRaw(query.encode());
+    headers.getQuery().writeTo(workerQuery);
+    state.hashes().verifyModels(counted.statistics()).writeTo(workerQuery);
+    request =
+        scope.createRequest(
+            new LinkRequest.Evidence(
+                new LinkRequest.ViewParameters(observation.model(), observation.capacities()),
+                observation.coverage().isComplete(),
+                candidateLinks,
+                List.of()),
+            selectRows(),
+            workerQuery.toByteArray());
+  }
+
+  @Override
+  public RoundRequest getRequest() {
+    return request;
+  }
+
+  private LinkSelection selectRows() {
+    PreparedWindow prepared = counted.prepared();
+    return new LinkSelection(counted.getTopology())
+        .addNeighborhoods(candidateLinks.stream())
+        .addNeighborhoods(observation.scans().droppedDirectedLinks().stream().map(link -> link >> 1))
+        .addParallelLinks(prepared.links().comparedLinks().stream())
+        .addLinks(observation.maskedLinks().stream())
+        .addLinks(prepared.slowHostLinks().stream())
+        // The diagnostics and the drain advice read every link.
+        .addAllLinks();
+  }
+
+  @Override
+  public DetectorPhase accept(
+      WindowContext context, List<BinaryReader> summaries, List<LinkReply> replies) {
+    view.links().addRows(replies);
+    Round.EVIDENCE.requireSummaries(summaries);
+    EvidenceSummary summary = EvidenceSummary.merge(summaries);
+    SwitchSummary switches = SwitchSummary.merge(summaries);
+    Topology topology = counted.getTopology();
+    Watchlist watchlist = state.watchlist();
+    state.hashes().fitModels(switches.labels(), topology);
+    observation.counts().setDeferredCounts(query.links(), summary.getDeferredCounts());
+    WindowLearner learner = new WindowLearner(scope, counted, observation, query, summary);
+    learner.setLevelRates();
+
+    Positions positions = learnPositions(switches);
+    watchlist.switches.advanceWindow(
+        switches.records(),
+        switches.ports(),
+        headers.joinHops(switches.sampledHops()),
+        state.exports().findDistrustedSwitches(),
+        watchlist.ports.findContradictedSwitches().keySet(),
+        watchlist::containsLink,
+        observation);
+    boolean isComplete = observation.coverage().isComplete();
+    Lifecycle lifecycle = new Lifecycle(watchlist, observation, positions, isComplete);
+    Inference inference =
+        Inference.runStages(watchlist, lifecycle, scope.getPolicy(), observation, query, summary);
+    if (isComplete) {
+      state
+          .idleCables()
+          .addWindow(
+              topology,
+              counted.statistics(),
+              WorkingPorts.findUpLinks(switches.ports()),
+              link -> watchlist.describePorts(link, topology).isDown());
+    }
+    Detection detection = createDetection(inference.reports(), lifecycle, switches);
+    return new ConcludedWindow(
+        detection, learner.learnWindow(inference, lifecycle, candidateLinks, view.capacities()));
+  }
+
+  private Positions learnPositions(SwitchSummary switches) {
+    WindowContext context = counted.context();
+    PortProfile ports = state.watchlist().ports;
+    ports.staleIfindexes.advanceWindow(switches.mismatches(), context.topology(), context.startMs());
+    ports.learnWindow(counted.statistics());
+    state
+        .attachments()
+        .learnWindow(
+            counted.statistics(),
+            observation.counts(),
+            ports.findContradictedSwitches().keySet(),
+            context.topology());
+    return new Positions(
+        context.routing(),
+        counted.query().distrustedSwitches(),
+        ports,
+        state.attachments(),
+        counted.statistics(),
+        state.hashes().findRefutedSwitches());
+  }
+
+  private Detection createDetection(Reports reports, Lifecycle lifecycle, SwitchSummary switches) {
+    BitSet slowHostLinks = counted.prepared().listSlowHostLinks();
+    Diagnostics diagnostics = counted.createDiagnostics(scope, observation.baselines(), observation.capacities(), observation);
+    Findings allFindings = reports.createFindings(slowHostLinks);
+    Findings findings = allFindings.truncateLists(Findings.MAX_LINE_COUNT);
+    Details details = reports.createDetails(diagnostics).withFindings(allFindings, slowHostLinks);
+    return state
+        .drains()
+        .annotateDetection(
+            new Detection(
+                lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details),
+            observation,
+            counted.statistics(),
+            lifecycle,
+            state.watchlist(),
+            WorkingPorts.findUpLinks(switches.ports()));
+  }
+}

@@ -1,0 +1,134 @@
+package io.waveline.detector;
+
+import java.util.ArrayList;
+import io.waveline.common.BinaryReader;
+import java.util.BitSet;
+import io.waveline.detector.baseline.CandidateFilter;
+import io.waveline.detector.rounds.CountQuery;
+import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.exporters.ExporterReports;
+import io.waveline.detector.links.FilterReply;
+import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.links.LinkReply;
+import io.waveline.detector.links.LinkRequest;
+import io.waveline.detector.observation.LinkScanResults;
+import io.waveline.detector.links.LinkSelection;
+import java.util.List;
+import io.waveline.detector.observation.LocalCoverage;
+import io.waveline.detector.observation.MaintainedFlows;
+import java.util.Map;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.partition.RoundRequest;
+import io.waveline.detector.observation.SilentRacks;
+import io.waveline.fabric.Topology;
+import io.waveline.detector.observation.UnknownRoutes;
+import io.waveline.detector.candidate.Watchlist;
+import io.waveline.window.WindowContext;
+import io.waveline.coverage.WindowCoverage;
+import io.waveline.detector.budget.WorkBudget;
+/** The partitions test all links against the fabric's rates, and the candidates are selected. */
+final class FilterRound implements DetectorRound {
+  /** In an incomplete window, the fabric's traffic is estimated from pods with this coverage. */
+  private static final double MIN_POD_COVERAGE = 0.8;
+
+  private final WindowScope scope;
+  private final CountedWindow counted;
+  private final FetchedView view;
+  private final LocalCoverage coverage;
+  private final Map<Integer, Float> portSpeedsGbps;
+  private final BitSet rankedLinks;
+  private final RoundRequest request;
+
+  FilterRound(WindowScope scope, CountedWindow counted, FetchedView view) {
+    this.scope = scope;
+    this.counted = counted;
+    this.view = view;
+    Topology topology = counted.getTopology();
+    Watchlist watchlist = scope.getState().watchlist();
+    WindowCoverage windowCoverage = scope.getExporters().getCoverage();
+    coverage = new LocalCoverage(topology, windowCoverage);
+    view.model()
+        .adaptToWindow(
+            view.links().getCounts(),
+            counted.links().sums(),
+            link -> coverage.isComplete() || coverage.getPodCoverage(link) >= MIN_POD_COVERAGE);
+
+    portSpeedsGbps = watchlist.switches.ports.findOverstatedLinks(topology);
+    rankedLinks = watchlist.findRankedLinks(topology);
+    LinkSelection rows =
+        new LinkSelection(topology)
+            .addLinks(rankedLinks.stream())
+            .addLinks(watchlist.switches.listExaminedLinks())
+            .addLinks(portSpeedsGbps.keySet().stream().mapToInt(Integer::intValue))
+            .addLinks(SilentRacks.listReadLinks(counted.context(), windowCoverage));
+    request =
+        scope.createRequest(
+            new LinkRequest.Filter(view.createParameters(), rankedLinks), rows, null);
+  }
+
+  @Override
+  public RoundRequest getRequest() {
+    return request;
+  }
+
+  @Override
+  public DetectorPhase accept(
+      WindowContext context, List<BinaryReader> summaries, List<LinkReply> replies) {
+    view.links().addRows(replies);
+    FilterReply filtered = FilterReply.merge(replies, rankedLinks);
+    DetectorState state = scope.getState();
+    state.peers().measureShifts(counted.histograms());
+    if (coverage.isComplete()) {
+      state
+          .exports()
+          .learnWindow(counted.statistics(), scope.getExporters().getCoverage().recordCount());
+    }
+
+    Observation observation = createObservation(filtered);
+    List<CandidateFilter.Hit> hits = new ArrayList<>(filtered.hits());
+    hits.addAll(state.watchlist().switches.listHits(observation));
+    return new EvidenceRound(
+        scope, counted, view, observation, state.watchlist().selectCandidates(hits, observation));
+  }
+
+  private Observation createObservation(FilterReply filtered) {
+    WindowContext context = counted.context();
+    DetectorState state = scope.getState();
+    CountQuery query = counted.query();
+    CounterMap statistics = counted.statistics();
+    LinkCounts counts = view.links().getCounts();
+    LinkBaselines baselines = view.links().getBaselines();
+    WindowCoverage windowCoverage = scope.getExporters().getCoverage();
+    ExporterReports reports = scope.getExporters().getReports();
+    return new Observation(
+        context,
+        counts,
+        view.model(),
+        baselines,
+        new LinkScanResults(
+            counted.prepared().links().youngLinks(),
+            filtered.floodedLinks(),
+            filtered.fullDirectedLinks(),
+            filtered.droppedDirectedLinks(),
+            counted.links().sums().getHostRecordCount()),
+        state.peers(),
+        query.hostOffsets(),
+        query.maskedLinks(),
+        query.watchedLinks(),
+        query.distrustedSwitches(),
+        coverage,
+        new UnknownRoutes(context, statistics),
+        state.drains().addOutsideFlows(context, statistics, coverage.isComplete()),
+        new MaintainedFlows(statistics),
+        SilentRacks.findSenders(context, windowCoverage, counts, baselines),
+        view.capacities()
+            .withSwitchReports(
+                reports.findUnknownLoadSwitches(), reports.findTransitSwitches(), portSpeedsGbps),
+        reports.estimateSliceLatencies(
+            windowCoverage.constantSequenceSwitches(), windowCoverage.coverage()),
+        state.isWarmingUp(),
+        scope.getParallelism(),
+        new WorkBudget(context.startMs()));
+  }
+}

@@ -1,0 +1,33 @@
+package io.waveline.detector.baseline;
+
+import java.util.stream.IntStream;
+import io.waveline.fabric.Topology;
+/**
+ * Evenly spaced links of one class, from which the localizer estimates the fabric's statistics.
+ *
+ * @param endLink exclusive
+ */
+public record LinkSample(int firstLink, int endLink, int step) {
+  private static final int MAX_LINK_COUNT = 20_000;
+
+  public static LinkSample ofHostLinks(Topology topology) {
+    return ofRange(0, topology.getHostLinkCount());
+  }
+
+  public static LinkSample ofCoreLinks(Topology topology) {
+    return ofRange(topology.getHostLinkCount(), topology.getLinkCount());
+  }
+
+  /** Returns the links of both samples, whose rows arrive in the count round. */
+  public static IntStream listAllLinks(Topology topology) {
+    return IntStream.concat(ofHostLinks(topology).listLinks(), ofCoreLinks(topology).listLinks());
+  }
+
+  public IntStream listLinks() {
+    return IntStream.iterate(firstLink, link -> link < endLink, link -> link + step);
+  }
+
+  private static LinkSample ofRange(int firstLink, int endLink) {
+    return new LinkSample(firstLink, endLink, 1 + (endLink - firstLink) / MAX_LINK_COUNT);
+  }
+}

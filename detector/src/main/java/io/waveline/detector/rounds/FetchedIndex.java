@@ -1,0 +1,62 @@
+package io.waveline.detector.rounds;
+
+import java.util.Arrays;
+import java.util.BitSet;
+/**
+ * The links whose rows the localizer has received, in the order of their arrival. Any other link
+ * maps to an empty slot and is recorded as a miss, which invalidates the pass that has read it.
+ * Several threads may read, while none adds links.
+ */
+public final class FetchedIndex implements LinkIndex {
+  private static final int EMPTY_SLOT = 0;
+  private static final int PAGE_SHIFT = 6;
+  private static final int PAGE_MASK = (1 << PAGE_SHIFT) - 1;
+  private static final int[] EMPTY_PAGE = new int[1 << PAGE_SHIFT];
+
+  private final int[][] slotsByPage;
+  private final BitSet missedLinks = new BitSet();
+  private int slotCount = EMPTY_SLOT + 1;
+
+  public FetchedIndex(int linkCount) {
+    slotsByPage = new int[(linkCount >> PAGE_SHIFT) + 1][];
+    Arrays.fill(slotsByPage, EMPTY_PAGE);
+  }
+
+  @Override
+  public int getSlot(int link) {
+    int slot = findSlot(link);
+    if (slot == EMPTY_SLOT) {
+      recordMiss(link);
+    }
+    return slot;
+  }
+
+  public boolean containsLink(int link) {
+    return findSlot(link) != EMPTY_SLOT;
+  }
+
+  public int getSlotCount() {
+    return slotCount;
+  }
+
+  /** Gives {@code link} the next slot, and returns that. */
+  public int addLink(int link) {
+    if (slotsByPage[link >> PAGE_SHIFT] == EMPTY_PAGE) {
+      slotsByPage[link >> PAGE_SHIFT] = new int[EMPTY_PAGE.length];
+    }
+    slotsByPage[link >> PAGE_SHIFT][link & PAGE_MASK] = slotCount;
+    return slotCount++;
+  }
+
+  public synchronized BitSet copyMissedLinks() {
+    return (BitSet) missedLinks.clone();
+  }
+
+  private synchronized void recordMiss(int link) {
+    missedLinks.set(link);
+  }
+
+  private int findSlot(int link) {
+    return slotsByPage[link >> PAGE_SHIFT][link & PAGE_MASK];
+  }
+}
