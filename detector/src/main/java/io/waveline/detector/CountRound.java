@@ -1,24 +1,25 @@
 package io.waveline.detector;
 
 import io.waveline.common.BinaryReader;
-import java.util.BitSet;
-import io.waveline.detector.rounds.CountQuery;
-import io.waveline.detector.links.CountReply;
-import io.waveline.detector.rounds.CountSummary;
-import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.baseline.ExportProfile;
-import io.waveline.detector.scoring.GroupHistograms;
-import io.waveline.detector.sampling.HeaderSummary;
+import io.waveline.detector.baseline.LinkSample;
+import io.waveline.detector.links.CountReply;
 import io.waveline.detector.links.LinkReply;
 import io.waveline.detector.links.LinkRequest;
-import io.waveline.detector.baseline.LinkSample;
 import io.waveline.detector.links.LinkSelection;
-import java.util.List;
 import io.waveline.detector.links.PrepareReply;
-import io.waveline.detector.rounds.Round;
 import io.waveline.detector.partition.RoundRequest;
+import io.waveline.detector.rounds.CountQuery;
+import io.waveline.detector.rounds.CountSummary;
+import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.Round;
+import io.waveline.detector.sampling.HeaderSummary;
+import io.waveline.detector.scoring.GroupHistograms;
 import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
+import java.util.BitSet;
+import java.util.List;
+
 /** The workers count their records, and the partitions return sums and the sampled links' rows. */
 final class CountRound implements DetectorRound {
   private final WindowScope scope;
@@ -83,16 +84,20 @@ final class CountRound implements DetectorRound {
   public DetectorPhase accept(
       WindowContext context, List<BinaryReader> summaries, List<LinkReply> replies) {
     Round.COUNT.requireSummaries(summaries);
-CounterMap statistics = CountSummary.readStatistics(summaries);
-GroupHistograms histograms = CountSummary.readHistograms(summaries);
-CountSummary.skipEmptyRows(summaries);
+    CounterMap statistics = CountSummary.readStatistics(summaries);
+    GroupHistograms histograms = CountSummary.readHistograms(summaries);
+    CountSummary.skipEmptyRows(summaries);
     CountedWindow counted =
         new CountedWindow(
             context.withPredictor(query.hashing().hashes()),
             prepared,
-            query, statistics, histograms,
+            query,
+            statistics,
+            histograms,
             HeaderSummary.merge(summaries),
             CountReply.merge(replies, context.topology()));
-    return isFirstCount ? new CoverageRound(scope, counted, replies) : new FilterRound(scope, counted, FetchedView.create(scope, counted, replies));
+    return isFirstCount
+        ? new CoverageRound(scope, counted, replies)
+        : new FilterRound(scope, counted, FetchedView.create(scope, counted, replies));
   }
 }

@@ -1,17 +1,18 @@
 package io.waveline.detector;
 
-import io.waveline.detector.observation.Capacities;
-import io.waveline.detector.rounds.CountQuery;
-import io.waveline.detector.links.CountReply;
-import io.waveline.detector.rounds.CounterMap;
-import io.waveline.window.verdict.Diagnostics;
-import io.waveline.detector.scoring.GroupHistograms;
-import io.waveline.detector.sampling.HeaderSummary;
 import io.waveline.detector.baseline.LinkBaselines;
-import org.jspecify.annotations.Nullable;
+import io.waveline.detector.links.CountReply;
+import io.waveline.detector.observation.Capacities;
 import io.waveline.detector.observation.Observation;
+import io.waveline.detector.rounds.CountQuery;
+import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.sampling.HeaderSummary;
+import io.waveline.detector.scoring.GroupHistograms;
 import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
+import io.waveline.window.verdict.Diagnostics;
+import org.jspecify.annotations.Nullable;
+
 /** The localizer's part of a window's counts. */
 record CountedWindow(
     WindowContext context,

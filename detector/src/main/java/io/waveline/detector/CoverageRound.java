@@ -1,30 +1,27 @@
 package io.waveline.detector;
 
 import io.waveline.common.BinaryReader;
-import io.waveline.detector.rounds.CountQuery;
-import io.waveline.detector.rounds.CounterMap;
+import io.waveline.coverage.WindowCoverage;
 import io.waveline.detector.links.LinkReply;
-import java.util.List;
 import io.waveline.detector.partition.PartitionMessages;
 import io.waveline.detector.partition.RoundRequest;
+import io.waveline.detector.partition.Stage;
+import io.waveline.detector.rounds.CountQuery;
+import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.Statistic;
 import io.waveline.window.WindowContext;
-import io.waveline.coverage.WindowCoverage;
-import io.waveline.detector.partition.Stage;
+import java.util.List;
 
 /** The exporter partitions complete the coverage, which decides how the window is used. */
 final class CoverageRound implements DetectorRound {
   private final WindowScope scope;
   private final CountedWindow counted;
   private final List<LinkReply> countReplies;
-  
 
-  CoverageRound(
-      WindowScope scope, CountedWindow counted, List<LinkReply> countReplies) {
+  CoverageRound(WindowScope scope, CountedWindow counted, List<LinkReply> countReplies) {
     this.scope = scope;
     this.counted = counted;
     this.countReplies = countReplies;
-    
   }
 
   @Override
@@ -50,7 +47,6 @@ final class CoverageRound implements DetectorRound {
     return new CountRound(
         scope, counted.getTopology(), prepared, query, query.encode(), /* isFirstCount= */ false);
   }
-
 
   private void learnTraffic(WindowCoverage coverage) {
     CounterMap statistics = counted.statistics();

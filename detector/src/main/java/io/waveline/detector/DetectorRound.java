@@ -2,9 +2,10 @@ package io.waveline.detector;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.detector.links.LinkReply;
-import java.util.List;
 import io.waveline.detector.partition.RoundRequest;
 import io.waveline.window.WindowContext;
+import java.util.List;
+
 /** One round trip of the {@link Detector}. It holds what the earlier rounds have established. */
 non-sealed interface DetectorRound extends DetectorPhase {
   RoundRequest getRequest();

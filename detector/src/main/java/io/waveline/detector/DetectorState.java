@@ -1,21 +1,17 @@
 package io.waveline.detector;
 
-import io.waveline.detector.hashing.HashLearner;
-import io.waveline.detector.links.LearnCommand;
-import io.waveline.detector.links.LearnResult;
-import io.waveline.detector.links.LinkCheckpoints;
-import io.waveline.common.BinaryWriter;
 import io.waveline.detector.baseline.ExportProfile;
 import io.waveline.detector.baseline.FabricRates;
-import io.waveline.detector.baseline.HostOffsets;
-import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.baseline.RecentTraffic;
-import io.waveline.detector.baseline.ReferenceBaselines;
 import io.waveline.detector.baseline.RemovedBaselines;
 import io.waveline.detector.candidate.HostAudits;
 import io.waveline.detector.candidate.SlowHosts;
 import io.waveline.detector.candidate.Watchlist;
+import io.waveline.detector.hashing.HashLearner;
 import io.waveline.detector.lifecycle.Advisories;
+import io.waveline.detector.links.LearnCommand;
+import io.waveline.detector.links.LearnResult;
+import io.waveline.detector.links.LinkCheckpoints;
 import io.waveline.detector.localization.HostAttachments;
 import io.waveline.detector.localization.MaintenanceTies;
 import io.waveline.detector.measurement.SwitchEvidence;
@@ -25,15 +21,16 @@ import io.waveline.detector.sensitivity.LinkRotation;
 import io.waveline.detector.topology.StaleIfindexes;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
-import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.OpenAlarms;
 import io.waveline.window.checkpoint.Section;
 import java.util.BitSet;
-import java.util.Map;
 
-/** The detector's state on the localizer. Its components are mutable. The link partitions hold the rest. */
+/**
+ * The detector's state on the localizer. Its components are mutable. The link partitions hold the
+ * rest.
+ */
 record DetectorState(
     RecentTraffic traffic,
     ServicePorts ports,
@@ -42,7 +39,7 @@ record DetectorState(
     ExportProfile exports,
     Watchlist watchlist,
     HashLearner hashes,
-DrainAnalysis drains,
+    DrainAnalysis drains,
     RemovedBaselines removed,
     StoppedLinks stopped,
     IdleCables idleCables,
@@ -50,9 +47,9 @@ DrainAnalysis drains,
     LinkRotation rotation) {
 
   /** No alarm is raised before this many windows with scored records have been learned. */
-private static final int WARM_UP_WINDOWS = 5;
+  private static final int WARM_UP_WINDOWS = 5;
 
-private static final Section PORTS = new Section("service_ports", 1);
+  private static final Section PORTS = new Section("service_ports", 1);
   private static final Section TRAFFIC = new Section("recent_traffic", 1);
   private static final Section PEERS = new Section("peer_groups", 2);
   private static final Section FIRST_PEERS = new Section("peer_groups", 1);
@@ -71,10 +68,8 @@ private static final Section PORTS = new Section("service_ports", 1);
   /** A new version must migrate it, or the open advisories would never be superseded. */
   private static final Section ADVISORIES = new Section("advisories", 3);
 
-
   /** Decodes the state for the context's topology. A component without its section starts anew. */
-  static DetectorState readFrom(
-      Checkpoint checkpoint, WindowContext context) {
+  static DetectorState readFrom(Checkpoint checkpoint, WindowContext context) {
     Topology topology = context.topology();
     Topology previous = context.previousTopology();
     DetectorState state =
@@ -96,8 +91,8 @@ private static final Section PORTS = new Section("service_ports", 1);
                             .map(Watchlist::restoreAlarms))
                 .orElseGet(Watchlist::new),
             HashLearner.readFrom(checkpoint, context),
-new DrainAnalysis(checkpoint, context),
-LinkCheckpoints.readRemovedBaselines(checkpoint, context.startMs()),
+            new DrainAnalysis(checkpoint, context),
+            LinkCheckpoints.readRemovedBaselines(checkpoint, context.startMs()),
             checkpoint
                 .readAnyVersion(STOPPED, StoppedLinks::readFrom)
                 .orElseGet(() -> new StoppedLinks(new BitSet(), new BitSet())),
@@ -108,7 +103,7 @@ LinkCheckpoints.readRemovedBaselines(checkpoint, context.startMs()),
             checkpoint
                 .readSection(ROTATION, LinkRotation::readFrom)
                 .orElseGet(() -> new LinkRotation(previous.getLinkCount())));
-    
+
     state.watchlist.switches = SwitchEvidence.readFrom(checkpoint);
     state.watchlist.ports.staleIfindexes =
         checkpoint.readSection(IFINDEXES, StaleIfindexes::readFrom).orElseGet(StaleIfindexes::new);
@@ -122,17 +117,19 @@ LinkCheckpoints.readRemovedBaselines(checkpoint, context.startMs()),
             .orElseGet(MaintenanceTies::new);
     state.watchlist.advisories =
         checkpoint.readAnyVersion(ADVISORIES, Advisories::readFrom).orElseGet(Advisories::new);
-    LearnResult.readCheckpoint(checkpoint).ifPresent(result -> result.applyTo(state.watchlist, LearnCommand.readCheckpoint(checkpoint)));
-return previous.getContentHash().equals(topology.getContentHash())
+    LearnResult.readCheckpoint(checkpoint)
+        .ifPresent(
+            result -> result.applyTo(state.watchlist, LearnCommand.readCheckpoint(checkpoint)));
+    return previous.getContentHash().equals(topology.getContentHash())
         ? state
         : state.changeTopology(previous, topology);
   }
 
   boolean isWarmingUp() {
-return rates.getAge() < WARM_UP_WINDOWS;
-}
+    return rates.getAge() < WARM_UP_WINDOWS;
+  }
 
-void writeTo(Checkpoint checkpoint) {
+  void writeTo(Checkpoint checkpoint) {
     checkpoint.writeSection(TRAFFIC, traffic::writeTo);
     checkpoint.writeSection(PORTS, ports::writeTo);
     checkpoint.writeSection(PEERS, peers::writeTo);
@@ -150,10 +147,10 @@ void writeTo(Checkpoint checkpoint) {
     checkpoint.writeSection(IDLE_CABLES, idleCables::writeTo);
     checkpoint.writeSection(ROTATION, rotation::writeTo);
     checkpoint.writeSection(ATTACHMENTS, attachments::writeTo);
-checkpoint.writeSection(WATCHLIST, watchlist::writeTo);
-exports.writeTo(checkpoint);
-hashes.writeTo(checkpoint);
-drains.writeTo(checkpoint);
+    checkpoint.writeSection(WATCHLIST, watchlist::writeTo);
+    exports.writeTo(checkpoint);
+    hashes.writeTo(checkpoint);
+    drains.writeTo(checkpoint);
   }
 
   private DetectorState changeTopology(Topology previous, Topology current) {
@@ -168,7 +165,8 @@ drains.writeTo(checkpoint);
         rates,
         exports,
         watchlist,
-        hashes, drains,
+        hashes,
+        drains,
         removed,
         stopped.changeTopology(previous, current),
         idleCables.changeTopology(change),

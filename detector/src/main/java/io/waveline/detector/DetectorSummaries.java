@@ -22,14 +22,14 @@ public final class DetectorSummaries {
     Round round = Round.readFrom(reader);
     localizerPart.writeRaw(round.createWriter().toByteArray());
     List<byte[]> linkParts = List.of();
-List<byte[]> exporterParts = List.of();
+    List<byte[]> exporterParts = List.of();
     if (round == Round.COUNT) {
       ExporterStatistics statistics =
           ExporterStatistics.splitStatistics(
               CountSummary.readStatistics(List.of(reader)), topology, layout);
       statistics.remainder().writeTo(localizerPart);
       exporterParts = statistics.regions();
-linkParts = CountSummary.splitRows(reader, layout, localizerPart);
+      linkParts = CountSummary.splitRows(reader, layout, localizerPart);
     }
     localizerPart.writeRaw(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
     return new PartitionMessages(linkParts, exporterParts);

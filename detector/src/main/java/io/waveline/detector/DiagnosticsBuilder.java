@@ -38,8 +38,8 @@ final class DiagnosticsBuilder {
   static Diagnostics createDiagnostics(
       WindowContext context,
       DetectorState state,
-LinkBaselines baselines,
-Capacities capacities,
+      LinkBaselines baselines,
+      Capacities capacities,
       ExporterReports exporters,
       boolean hasRecords,
       @Nullable Observation observation,
@@ -105,7 +105,7 @@ Capacities capacities,
                     state.watchlist().switches.estimateSampledLoss(directedLink, observation),
                 state.rotation());
     IntPredicate showsLoss = link -> sensitivity != null && sensitivity.isMonitored(link);
-    
+
     int uncoveredCount = 0;
     // The links with the fewest records, each as its rate in thousandths and its index.
     LongSortedSet sparsestLinks = new LongRBTreeSet();

@@ -1,31 +1,32 @@
 package io.waveline.detector;
 
-import java.util.Arrays;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
-import io.waveline.window.verdict.Details;
-import io.waveline.window.verdict.Diagnostics;
-import io.waveline.detector.rounds.EvidenceQuery;
-import io.waveline.detector.rounds.EvidenceSummary;
-import io.waveline.window.verdict.Findings;
-import io.waveline.detector.sampling.HeaderWindow;
+import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.inference.Inference;
+import io.waveline.detector.inference.Reports;
 import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.links.LinkReply;
 import io.waveline.detector.links.LinkRequest;
 import io.waveline.detector.links.LinkSelection;
-import java.util.List;
-import io.waveline.detector.observation.Observation;
 import io.waveline.detector.localization.PortProfile;
 import io.waveline.detector.localization.Positions;
-import io.waveline.detector.inference.Reports;
-import io.waveline.detector.rounds.Round;
+import io.waveline.detector.observation.Observation;
 import io.waveline.detector.partition.RoundRequest;
-import io.waveline.fabric.Topology;
-import io.waveline.detector.candidate.Watchlist;
-import io.waveline.window.WindowContext;
 import io.waveline.detector.ports.WorkingPorts;
+import io.waveline.detector.rounds.EvidenceQuery;
+import io.waveline.detector.rounds.EvidenceSummary;
+import io.waveline.detector.rounds.Round;
+import io.waveline.detector.sampling.HeaderWindow;
+import io.waveline.fabric.Topology;
+import io.waveline.window.WindowContext;
+import io.waveline.window.verdict.Details;
+import io.waveline.window.verdict.Diagnostics;
+import io.waveline.window.verdict.Findings;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
 /**
  * The workers return the candidates' flows, and the partitions the rows that inference reads. The
  * replies conclude the window.
@@ -54,7 +55,8 @@ final class EvidenceRound implements DetectorRound {
     this.observation = observation;
     this.query = query;
     headers =
-        new HeaderWindow(counted.headers(), counted.context(), counted.query().distrustedSwitches());
+        new HeaderWindow(
+            counted.headers(), counted.context(), counted.query().distrustedSwitches());
     Arrays.stream(query.links()).forEach(candidateLinks::set);
 
     BinaryWriter workerQuery = new BinaryWriter().writeRaw(query.encode());
@@ -80,7 +82,8 @@ final class EvidenceRound implements DetectorRound {
     PreparedWindow prepared = counted.prepared();
     return new LinkSelection(counted.getTopology())
         .addNeighborhoods(candidateLinks.stream())
-        .addNeighborhoods(observation.scans().droppedDirectedLinks().stream().map(link -> link >> 1))
+        .addNeighborhoods(
+            observation.scans().droppedDirectedLinks().stream().map(link -> link >> 1))
         .addParallelLinks(prepared.links().comparedLinks().stream())
         .addLinks(observation.maskedLinks().stream())
         .addLinks(prepared.slowHostLinks().stream())
@@ -132,7 +135,8 @@ final class EvidenceRound implements DetectorRound {
   private Positions learnPositions(SwitchSummary switches) {
     WindowContext context = counted.context();
     PortProfile ports = state.watchlist().ports;
-    ports.staleIfindexes.advanceWindow(switches.mismatches(), context.topology(), context.startMs());
+    ports.staleIfindexes.advanceWindow(
+        switches.mismatches(), context.topology(), context.startMs());
     ports.learnWindow(counted.statistics());
     state
         .attachments()
@@ -152,7 +156,9 @@ final class EvidenceRound implements DetectorRound {
 
   private Detection createDetection(Reports reports, Lifecycle lifecycle, SwitchSummary switches) {
     BitSet slowHostLinks = counted.prepared().listSlowHostLinks();
-    Diagnostics diagnostics = counted.createDiagnostics(scope, observation.baselines(), observation.capacities(), observation);
+    Diagnostics diagnostics =
+        counted.createDiagnostics(
+            scope, observation.baselines(), observation.capacities(), observation);
     Findings allFindings = reports.createFindings(slowHostLinks);
     Findings findings = allFindings.truncateLists(Findings.MAX_LINE_COUNT);
     Details details = reports.createDetails(diagnostics).withFindings(allFindings, slowHostLinks);

@@ -1,32 +1,33 @@
 package io.waveline.detector;
 
-import java.util.ArrayList;
 import io.waveline.common.BinaryReader;
-import java.util.BitSet;
+import io.waveline.coverage.WindowCoverage;
 import io.waveline.detector.baseline.CandidateFilter;
-import io.waveline.detector.rounds.CountQuery;
-import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.budget.WorkBudget;
+import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.exporters.ExporterReports;
 import io.waveline.detector.links.FilterReply;
-import io.waveline.detector.baseline.LinkBaselines;
-import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.links.LinkReply;
 import io.waveline.detector.links.LinkRequest;
-import io.waveline.detector.observation.LinkScanResults;
 import io.waveline.detector.links.LinkSelection;
-import java.util.List;
+import io.waveline.detector.observation.LinkScanResults;
 import io.waveline.detector.observation.LocalCoverage;
 import io.waveline.detector.observation.MaintainedFlows;
-import java.util.Map;
 import io.waveline.detector.observation.Observation;
-import io.waveline.detector.partition.RoundRequest;
 import io.waveline.detector.observation.SilentRacks;
-import io.waveline.fabric.Topology;
 import io.waveline.detector.observation.UnknownRoutes;
-import io.waveline.detector.candidate.Watchlist;
+import io.waveline.detector.partition.RoundRequest;
+import io.waveline.detector.rounds.CountQuery;
+import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
-import io.waveline.coverage.WindowCoverage;
-import io.waveline.detector.budget.WorkBudget;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+
 /** The partitions test all links against the fabric's rates, and the candidates are selected. */
 final class FilterRound implements DetectorRound {
   /** In an incomplete window, the fabric's traffic is estimated from pods with this coverage. */

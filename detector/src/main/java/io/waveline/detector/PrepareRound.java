@@ -1,19 +1,20 @@
 package io.waveline.detector;
 
 import io.waveline.common.BinaryReader;
-import java.util.BitSet;
-import io.waveline.window.checkpoint.Checkpoint;
-import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.links.LearnCommand;
 import io.waveline.detector.links.LinkReply;
 import io.waveline.detector.links.LinkRequest;
 import io.waveline.detector.links.LinkSelection;
-import java.util.List;
-import java.util.Optional;
 import io.waveline.detector.links.PrepareReply;
 import io.waveline.detector.partition.RoundRequest;
+import io.waveline.detector.rounds.CountQuery;
 import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
+import io.waveline.window.checkpoint.Checkpoint;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
 /** The partitions learn the previous window, and return their part of the count query. */
 final class PrepareRound implements DetectorRound {
   private final WindowScope scope;

@@ -1,11 +1,12 @@
 package io.waveline.detector;
 
-import io.waveline.window.AnalysisSettings;
-import java.util.BitSet;
-import io.waveline.window.checkpoint.Checkpoint;
-import java.util.Optional;
 import io.waveline.detector.links.PrepareReply;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
+import java.util.BitSet;
+import java.util.Optional;
+
 /**
  * What is known before a window is counted.
  *

@@ -1,20 +1,20 @@
 package io.waveline.detector;
 
 import io.waveline.common.BinaryReader;
-import java.util.BitSet;
-import io.waveline.window.verdict.Details;
-import io.waveline.window.verdict.Diagnostics;
-import io.waveline.window.verdict.Findings;
 import io.waveline.detector.links.LearnCommand;
 import io.waveline.detector.links.LinkReply;
 import io.waveline.detector.links.LinkRequest;
 import io.waveline.detector.links.LinkSelection;
-import java.util.List;
-import java.util.Map;
 import io.waveline.detector.partition.PartitionMessages;
 import io.waveline.detector.partition.RoundRequest;
-import io.waveline.window.WindowContext;
 import io.waveline.detector.partition.Stage;
+import io.waveline.window.WindowContext;
+import io.waveline.window.verdict.Details;
+import io.waveline.window.verdict.Diagnostics;
+import io.waveline.window.verdict.Findings;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The filter round of a window without records, or of an incomplete one in the warm-up. Such a
@@ -66,10 +66,16 @@ final class UnusableWindow implements DetectorRound {
     public DetectorPhase accept(
         WindowContext context, List<BinaryReader> summaries, List<LinkReply> replies) {
       view.links().addRows(replies);
-      
-      Diagnostics diagnostics = counted.createDiagnostics(scope, view.links().getBaselines(), view.capacities().withSwitchReports(new BitSet(), new BitSet(), portSpeedsGbps), null);
+
+      Diagnostics diagnostics =
+          counted.createDiagnostics(
+              scope,
+              view.links().getBaselines(),
+              view.capacities().withSwitchReports(new BitSet(), new BitSet(), portSpeedsGbps),
+              null);
       return new ConcludedWindow(
-          new Detection(List.of(), List.of(), Findings.NONE, new Details(List.of(), 0, 0, diagnostics)),
+          new Detection(
+              List.of(), List.of(), Findings.NONE, new Details(List.of(), 0, 0, diagnostics)),
           LearnCommand.createEmpty());
     }
   }

@@ -1,33 +1,36 @@
 package io.waveline.detector;
 
-import java.util.Arrays;
-import java.util.BitSet;
+import io.waveline.detector.baseline.FabricRates;
+import io.waveline.detector.baseline.HostOffsets;
+import io.waveline.detector.baseline.LearnDecisions;
+import io.waveline.detector.candidate.Watchlist;
+import io.waveline.detector.inference.Inference;
+import io.waveline.detector.lifecycle.Lifecycle;
+import io.waveline.detector.links.LearnCommand;
+import io.waveline.detector.links.PrepareReply;
 import io.waveline.detector.observation.Capacities;
+import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.EvidenceQuery;
 import io.waveline.detector.rounds.EvidenceSummary;
-import io.waveline.detector.baseline.FabricRates;
-import io.waveline.detector.scoring.GroupHistograms;
-import io.waveline.detector.baseline.HostOffsets;
-import io.waveline.detector.inference.Inference;
-import io.waveline.detector.links.LearnCommand;
-import io.waveline.detector.baseline.LearnDecisions;
-import io.waveline.detector.lifecycle.Lifecycle;
-import java.util.Map;
-import io.waveline.detector.observation.Observation;
-import java.util.Optional;
-import io.waveline.detector.links.PrepareReply;
-import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.rounds.Statistic;
+import io.waveline.detector.scoring.GroupHistograms;
+import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
-import io.waveline.detector.candidate.Watchlist;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Optional;
+
 /**
  * Estimates the fabric's outlier rates from the flows that avoid the suspected links, and decides
  * what is learned from the window. The localizer's state learns at once, and that of the links by a
  * {@link LearnCommand}.
  */
 final class WindowLearner {
-  /** Peer groups and rates do not learn from a window with fewer flows that avoid suspected links. */
+  /**
+   * Peer groups and rates do not learn from a window with fewer flows that avoid suspected links.
+   */
   private static final double MIN_HEALTHY_SHARE = 0.5;
 
   /** Dispersion is learned while this share of the healthy hosts' flows avoids suspected links. */
@@ -167,6 +170,8 @@ final class WindowLearner {
                     counted.prepared().slowHostLinks(), observation, recordCount)) {
       observation.model().learnDispersion(state.rates(), observation.counts(), suspectedLinks);
     }
-    state.rates().learnRates(outlierCounts, exposureShare * scoredCount, exposureShare * recordCount);
+    state
+        .rates()
+        .learnRates(outlierCounts, exposureShare * scoredCount, exposureShare * recordCount);
   }
 }

@@ -1,23 +1,26 @@
 package io.waveline.detector;
 
-import io.waveline.detector.policy.AlarmPolicy;
-import java.util.BitSet;
 import io.waveline.detector.exporters.ExporterView;
 import io.waveline.detector.links.FetchedLinks;
 import io.waveline.detector.links.LinkReply;
 import io.waveline.detector.links.LinkRequest;
 import io.waveline.detector.links.LinkSelection;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.waveline.window.Parallelism;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.partition.PartitionMessages;
 import io.waveline.detector.partition.RoundRequest;
-import java.util.stream.Stream;
-import io.waveline.fabric.Topology;
+import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.detector.rounds.TraceSample;
-/** What all rounds of one pass over a window share. A pass that missed a row is discarded with it. */
+import io.waveline.fabric.Topology;
+import io.waveline.window.Parallelism;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all rounds of one pass over a window share. A pass that missed a row is discarded with it.
+ */
 final class WindowScope {
   private final PartitionLayout layout;
   private final DetectorState state;

@@ -1,19 +1,19 @@
 package io.waveline.detector;
 
-import io.waveline.common.BinaryWriter;
-import io.waveline.detector.partition.PartitionLayout;
-import io.waveline.detector.rounds.RangeIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
 import io.waveline.detector.deficit.DeficitMonitor;
+import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.CountSummary;
 import io.waveline.detector.rounds.ExporterCorrection;
 import io.waveline.detector.rounds.HashQuery;
 import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.rounds.Round;
 import io.waveline.detector.rounds.TraceSample;
 import io.waveline.detector.scoring.GroupHistograms;

@@ -1,9 +1,9 @@
 package io.waveline.detector.baseline;
 
-import io.waveline.detector.partition.IndexRange;
 import static io.waveline.detector.baseline.LinkBaselines.CHUNK_ROWS;
 import static io.waveline.detector.baseline.LinkBaselines.SCALE;
 
+import io.waveline.detector.partition.IndexRange;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.LinkRows;
 import io.waveline.detector.scoring.Severity;
@@ -72,14 +72,13 @@ final class BaselineLearner {
     }
   }
 
-
   private static float computeScale(double trafficFactor) {
     return (float)
         StrictMath.pow(Math.max(MIN_TRAFFIC_FACTOR, trafficFactor), -RELATIVE_TRAFFIC_SHARE);
   }
 
   private void learnChunk(int firstRow, int rowCount) {
-    
+
     System.arraycopy(counts.getColumn(LinkRows.SCORED), firstRow, recordCounts, 0, rowCount);
     loadCounts(LinkRows.UNSCORED, firstRow, rowCount);
     addValues(recordCounts, values);
@@ -128,7 +127,7 @@ final class BaselineLearner {
               / (float) LinkBaselines.getWindowCapacityBytes(topology, start));
       if (!isFrozen && age < FabricRates.MEMORY_WINDOWS) {
         int slot = baselines.index.getSlot(start);
-Arrays.fill(baselines.ages, slot, slot + end - start, (byte) (age + 1));
+        Arrays.fill(baselines.ages, slot, slot + end - start, (byte) (age + 1));
       }
     }
   }

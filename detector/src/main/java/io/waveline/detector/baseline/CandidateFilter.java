@@ -1,16 +1,15 @@
 package io.waveline.detector.baseline;
 
-import io.waveline.detector.partition.IndexRange;
-import io.waveline.detector.rounds.RangeIndex;
 import static io.waveline.detector.baseline.LinkBaselines.FILTER_STATISTIC_COUNT;
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
+import io.waveline.detector.partition.IndexRange;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.LinkRows;
+import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
-import io.waveline.window.Parallelism;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,7 +49,7 @@ public final class CandidateFilter {
   private static final int UNCACHED_SLOT = 2 * 2 * BAND_COUNT * CACHED_EXPOSURE_COUNT;
 
   private final RangeIndex links;
-private final LinkCounts counts;
+  private final LinkCounts counts;
   private final NullModel model;
   private final byte[] statistics;
   private final double entryScore;
@@ -65,7 +64,7 @@ private final LinkCounts counts;
   private CandidateFilter(
       Topology topology, LinkCounts counts, NullModel model, LinkBaselines baselines) {
     links = baselines.getLinks();
-this.counts = counts;
+    this.counts = counts;
     this.model = model;
     statistics = baselines.filterStatistics;
     entryScore = computeEntryScore(topology);
@@ -92,12 +91,12 @@ this.counts = counts;
     return filter.hits;
   }
 
-
   private void filterRange(int firstLink, int endLink, boolean isHostLink) {
     for (int start = firstLink; start < endLink; start += CHUNK_LINKS) {
       int linkCount = Math.min(CHUNK_LINKS, endLink - start);
       System.arraycopy(
-          statistics, links.getSlot(start) * FILTER_STATISTIC_COUNT,
+          statistics,
+          links.getSlot(start) * FILTER_STATISTIC_COUNT,
           previousUnits,
           0,
           linkCount * FILTER_STATISTIC_COUNT);
@@ -123,9 +122,9 @@ this.counts = counts;
     float[] severeCounts = counts.getColumn(firstBand + Severity.SEVERE);
     float[] stalledCounts = counts.getColumn(firstBand + Severity.STALLED);
     int firstSlot = links.getSlot(firstLink);
-for (int index = 0; index < 2 * linkCount; index++) {
- int row = 2 * firstSlot + index;
- int link = firstLink + (index >> 1);
+    for (int index = 0; index < 2 * linkCount; index++) {
+      int row = 2 * firstSlot + index;
+      int link = firstLink + (index >> 1);
       int channel = firstChannel + (row & 1);
       boolean isTypical = counts.getMultiplicity(link, channel) == 1 && !model.hasExcess(link);
       // The first three bands have one exposure, and so adjacent slots.

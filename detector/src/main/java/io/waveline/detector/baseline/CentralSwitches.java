@@ -23,8 +23,6 @@ final class CentralSwitches {
   /** The estimate is a small difference of large counts, so it is lowered by its sampling error. */
   private static final double STANDARD_ERROR_COUNT = 2;
 
-
-
   /** The flows whose data enters the switch {@code device}, and those whose ACKs do. */
   private record Switch(int device, Flows data, Flows acks) {
     Flows sumFlows() {
@@ -42,10 +40,14 @@ final class CentralSwitches {
    */
   static double estimateOtherRate(
       Topology topology, LinkCounts counts, LinkSums sums, int band, double dispersion) {
- Flows fabric = sums.getFabricFlows(band);
+    Flows fabric = sums.getFabricFlows(band);
     Map<Integer, List<Switch>> switchesByTier = new TreeMap<>();
     for (int device = 0; device < topology.getSwitchCount(); device++) {
-      Switch counted = new Switch(device, sums.getIngressFlows(device, false, band), sums.getIngressFlows(device, true, band));
+      Switch counted =
+          new Switch(
+              device,
+              sums.getIngressFlows(device, false, band),
+              sums.getIngressFlows(device, true, band));
       if (counted.sumFlows().exposure() >= 1) {
         switchesByTier
             .computeIfAbsent(topology.getTier(device), _ -> new ArrayList<>())
@@ -113,12 +115,11 @@ final class CentralSwitches {
             });
   }
 
-
-
   /** Returns the log-likelihood ratio of a higher rate in {@code own} than in {@code other}. */
   private static double computeEvidence(Flows own, Flows other) {
     Flows both = own.addFlows(other);
     double share = own.exposure() / both.exposure();
-    return FastLog.computeExcessEvidence(own.outlierCount(), share * both.outlierCount()) / (1 - share);
+    return FastLog.computeExcessEvidence(own.outlierCount(), share * both.outlierCount())
+        / (1 - share);
   }
 }

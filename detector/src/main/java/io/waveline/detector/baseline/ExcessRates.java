@@ -1,14 +1,15 @@
 package io.waveline.detector.baseline;
 
+import static io.waveline.detector.scoring.Severity.BAND_COUNT;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.scoring.FastLog;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
-import static io.waveline.detector.scoring.Severity.BAND_COUNT;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
 
 /**
  * The outlier rates that the baselines of a few links have beyond the fabric's. A partition
@@ -86,7 +87,8 @@ public final class ExcessRates {
   public void writeTo(BinaryWriter writer) {
     writer.writeVarLong(excessRatesByLink.size());
     excessLinks.stream()
-        .forEach(link -> Codecs.writeFloats(writer.writeVarLong(link), excessRatesByLink.get(link)));
+        .forEach(
+            link -> Codecs.writeFloats(writer.writeVarLong(link), excessRatesByLink.get(link)));
   }
 
   /** Adds the rates of another partition. */
@@ -113,7 +115,8 @@ public final class ExcessRates {
    * Tests the baseline's outliers against the fabric's rate, less one so that no single flow
    * counts.
    */
-  private static boolean estimateExcess(int directedLink, LinkBaselines baselines, double[] bandRates, float[] excessRates) {
+  private static boolean estimateExcess(
+      int directedLink, LinkBaselines baselines, double[] bandRates, float[] excessRates) {
     int age = baselines.getAge(directedLink >> 1);
     int offset = (directedLink & 1) * BAND_COUNT;
     boolean hasExcess = false;

@@ -1,12 +1,12 @@
 package io.waveline.detector.baseline;
 
-import java.util.stream.IntStream;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Fabric-wide means over the learned windows: outlier rates of healthy links, and their dispersion.

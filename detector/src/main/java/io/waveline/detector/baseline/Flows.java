@@ -1,6 +1,7 @@
 package io.waveline.detector.baseline;
 
 import io.waveline.detector.rounds.LinkCounts;
+
 /** The outliers of one band among some flows, and the records that could have been such. */
 record Flows(double outlierCount, double exposure) {
   static final Flows NONE = new Flows(0, 0);

@@ -45,13 +45,9 @@ final class Heterogeneity {
 
   /** {@code nullRates} gives the mild rate of a directed link without tolerance. */
   void learnWindow(
-      LinkCounts counts,
-      IntToDoubleFunction nullRates,
-      BitSet ignoredLinks,
-      int firstLink,
-      int endLink) {
-    int step = 1 + (endLink - firstLink) / (MAX_SAMPLE_SIZE / 2);
-    int sampleSize = 2 * Math.ceilDiv(endLink - firstLink, step);
+      LinkCounts counts, IntToDoubleFunction nullRates, BitSet ignoredLinks, LinkSample links) {
+    LinkSample sample = links.thinTo(MAX_SAMPLE_SIZE / 2);
+    int sampleSize = 2 * sample.getLinkCount();
     if (residuals.length != sampleSize) {
       residuals = new float[sampleSize];
     }
@@ -59,7 +55,7 @@ final class Heterogeneity {
     sums[0] = Math.max(0, sums[0]) * retention;
     sums[1] *= retention;
     for (int index = 0; index < sampleSize; index++) {
-      int link = firstLink + (index >> 1) * step;
+      int link = sample.firstLink() + (index >> 1) * sample.step();
       double expected =
           counts.getExposure(link, index & 1, Severity.MILD)
               * nullRates.applyAsDouble(2 * link + (index & 1));

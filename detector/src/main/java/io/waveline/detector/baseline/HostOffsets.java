@@ -1,16 +1,15 @@
 package io.waveline.detector.baseline;
 
-import io.waveline.detector.partition.IndexRange;
-import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.partition.IndexRange;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.scoring.LogThroughput;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
-import io.waveline.window.Parallelism;
 import java.util.BitSet;
 
 /**
@@ -38,11 +37,9 @@ public final class HostOffsets {
   /** A window with up to this multiple of a host's mean number of flows is no surge. */
   private static final double USUAL_FACTOR = 1.15;
 
-  private static final int MAX_SAMPLE_SIZE = 40_000;
-
   private final RangeIndex links;
 
-/** By row of a host link. All links of a host have the same offsets. */
+  /** By row of a host link. All links of a host have the same offsets. */
   private final short[] offsets;
 
   /**
@@ -78,7 +75,6 @@ public final class HostOffsets {
     offsets = new short[2 * links.getHostLinkCount()];
   }
 
-
   /** Returns the offsets by row, in the units of {@link CountQuery#hostOffsets}. */
   public byte[] quantizeOffsets() {
     int step = UNITS_PER_OCTAVE / LogThroughput.UNITS_PER_OCTAVE * CountQuery.OFFSET_STEP;
@@ -89,8 +85,6 @@ public final class HostOffsets {
     }
     return quantized;
   }
-
-
 
   /**
    * Learns one window, before {@code baselines} does, for every host but those of {@code
@@ -139,11 +133,10 @@ public final class HostOffsets {
                 : Math.min(0, count - Math.min(expected, maxUsual));
         double error =
             residual / RATE_SLOPE + SHRINKAGE * expected * offsets[row] / UNITS_PER_OCTAVE;
- offsets[row] =
+        offsets[row] =
             (short)
                 Math.clamp(
-                    Math.round(
-                        offsets[row] - UNITS_PER_OCTAVE * weight * error / information),
+                    Math.round(offsets[row] - UNITS_PER_OCTAVE * weight * error / information),
                     MIN_OFFSET,
                     MAX_OFFSET);
       }
@@ -160,10 +153,11 @@ public final class HostOffsets {
   public static double measureTailRate(Topology topology, LinkCounts counts, BitSet frozenLinks) {
     double outlierCount = 0;
     double exposure = 0;
-    int rowCount = 2 * topology.getHostLinkCount();
-int step = 2 * (rowCount / MAX_SAMPLE_SIZE) + 1;
- for (int directedLink = 0; directedLink < rowCount; directedLink += step) {
-      if (!frozenLinks.get(directedLink >> 1)) {
+    LinkSample sample = LinkSample.ofHostLinks(topology);
+    for (int link = 0; link < sample.endLink(); link += sample.step()) {
+      for (int directedLink = 2 * link;
+          directedLink < 2 * link + 2 && !frozenLinks.get(link);
+          directedLink++) {
         outlierCount += countOutliers(counts, directedLink);
         exposure += counts.estimateHostExposure(directedLink);
       }
@@ -185,12 +179,12 @@ int step = 2 * (rowCount / MAX_SAMPLE_SIZE) + 1;
    */
   public BitSet findSlowHostLinks() {
     BitSet slowLinks = new BitSet();
- for (int row = 0; row < offsets.length; row++) {
- if (offsets[row] < SLOW_OFFSET) {
- slowLinks.set(links.getLink(row >> 1));
- }
- }
- return slowLinks;
+    for (int row = 0; row < offsets.length; row++) {
+      if (offsets[row] < SLOW_OFFSET) {
+        slowLinks.set(links.getLink(row >> 1));
+      }
+    }
+    return slowLinks;
   }
 
   /**
@@ -200,7 +194,7 @@ int step = 2 * (rowCount / MAX_SAMPLE_SIZE) + 1;
   double computeFall(int link, HostOffsets other) {
     int fall = 0;
     int row = links.getRow(2 * link);
-for (int index = row; index < Math.min(row + 2, offsets.length); index++) {
+    for (int index = row; index < Math.min(row + 2, offsets.length); index++) {
       fall = Math.max(fall, other.offsets[index] - offsets[index]);
     }
     return (double) fall / UNITS_PER_OCTAVE;
@@ -209,7 +203,7 @@ for (int index = row; index < Math.min(row + 2, offsets.length); index++) {
   /** Raises the offsets of a host link to at most {@code maxFall} octaves below {@code other}'s. */
   void limitFall(int link, HostOffsets other, double maxFall) {
     int row = links.getRow(2 * link);
-for (int index = row; index < Math.min(row + 2, offsets.length); index++) {
+    for (int index = row; index < Math.min(row + 2, offsets.length); index++) {
       offsets[index] =
           (short)
               Math.max(offsets[index], other.offsets[index] - (int) (maxFall * UNITS_PER_OCTAVE));
@@ -218,7 +212,8 @@ for (int index = row; index < Math.min(row + 2, offsets.length); index++) {
 
   Pair getOffsets(int link) {
     int scale = UNITS_PER_OCTAVE / LogThroughput.UNITS_PER_OCTAVE;
-    return new Pair(offsets[links.getRow(2 * link)] / scale, offsets[links.getRow(2 * link + 1)] / scale);
+    return new Pair(
+        offsets[links.getRow(2 * link)] / scale, offsets[links.getRow(2 * link + 1)] / scale);
   }
 
   void setOffsets(int link, Pair target) {
@@ -228,7 +223,7 @@ for (int index = row; index < Math.min(row + 2, offsets.length); index++) {
 
   void lowerOffsets(int link, Pair fall) {
     lowerOffset(links.getRow(2 * link), fall.up);
-lowerOffset(links.getRow(2 * link + 1), fall.down);
+    lowerOffset(links.getRow(2 * link + 1), fall.down);
   }
 
   private void lowerOffset(int row, int fall) {
@@ -246,7 +241,12 @@ lowerOffset(links.getRow(2 * link + 1), fall.down);
   }
 
   public void copyLink(HostOffsets source, int sourceLink, int targetLink) {
-    System.arraycopy(source.offsets, source.links.getRow(2 * sourceLink), offsets, links.getRow(2 * targetLink), 2);
+    System.arraycopy(
+        source.offsets,
+        source.links.getRow(2 * sourceLink),
+        offsets,
+        links.getRow(2 * targetLink),
+        2);
   }
 
   /** Copies the offsets of the host links of {@code copiedLinks}, which both tables must have. */

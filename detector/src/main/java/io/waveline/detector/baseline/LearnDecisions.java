@@ -2,13 +2,14 @@ package io.waveline.detector.baseline;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
 import io.waveline.detector.rounds.Codecs;
-import java.util.Map;
 import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.scoring.Severity;
-import java.util.stream.Stream;
 import io.waveline.fabric.Topology;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.stream.Stream;
+
 /**
  * What inference has concluded about the links of a window that the baselines will learn.
  *

@@ -4,11 +4,7 @@ import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.LogThroughput;
 import io.waveline.detector.scoring.Severity;
-import java.util.BitSet;
-import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * A window that the baselines of one partition are about to learn.

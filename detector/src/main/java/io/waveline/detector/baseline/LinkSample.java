@@ -1,7 +1,8 @@
 package io.waveline.detector.baseline;
 
-import java.util.stream.IntStream;
 import io.waveline.fabric.Topology;
+import java.util.stream.IntStream;
+
 /**
  * Evenly spaced links of one class, from which the localizer estimates the fabric's statistics.
  *
@@ -21,6 +22,15 @@ public record LinkSample(int firstLink, int endLink, int step) {
   /** Returns the links of both samples, whose rows arrive in the count round. */
   public static IntStream listAllLinks(Topology topology) {
     return IntStream.concat(ofHostLinks(topology).listLinks(), ofCoreLinks(topology).listLinks());
+  }
+
+  /** Returns about {@code maxLinkCount} of these links, so that it needs no further rows. */
+  public LinkSample thinTo(int maxLinkCount) {
+    return new LinkSample(firstLink, endLink, step * (1 + getLinkCount() / maxLinkCount));
+  }
+
+  public int getLinkCount() {
+    return Math.ceilDiv(endLink - firstLink, step);
   }
 
   public IntStream listLinks() {

@@ -1,13 +1,12 @@
 package io.waveline.detector.baseline;
 
-import io.waveline.detector.rounds.RangeIndex;
 import static io.waveline.detector.baseline.LinkBaselines.CHUNK_ROWS;
 import static io.waveline.detector.baseline.LinkBaselines.SCALE;
 
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.LinkRows;
+import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.scoring.Severity;
-import io.waveline.window.Parallelism;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -15,8 +14,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Vectorized searches in a link partition for the few directed links that can meet a condition. They err toward finding
- * a link, and callers test each one exactly. Results are in ascending order.
+ * Vectorized searches in a link partition for the few directed links that can meet a condition.
+ * They err toward finding a link, and callers test each one exactly. Results are in ascending
+ * order.
  */
 public final class LinkScans {
   /** Covers the rounding errors of single precision. */
@@ -38,10 +38,7 @@ public final class LinkScans {
 
   /** Finds those with at least {@code minCount} arrivals, and {@code factor} times their mean. */
   public static IntStream findSurges(
-      LinkBaselines baselines,
-      LinkCounts counts,
-      double factor,
-      double minCount) {
+      LinkBaselines baselines, LinkCounts counts, double factor, double minCount) {
     return scanRows(
         baselines,
         scan -> {
@@ -57,10 +54,7 @@ public final class LinkScans {
    * minMean}.
    */
   public static IntStream findDrops(
-      LinkBaselines baselines,
-      LinkCounts counts,
-      double share,
-      double minMean) {
+      LinkBaselines baselines, LinkCounts counts, double share, double minMean) {
     return scanRows(
         baselines,
         scan -> {
@@ -85,8 +79,7 @@ public final class LinkScans {
    * Finds those whose learned outliers of any band, less one, exceed {@code bandRates} with a
    * Gaussian evidence of over {@code minEvidence} nats.
    */
-  static IntStream findExcesses(
-      LinkBaselines baselines, double[] bandRates, double minEvidence) {
+  static IntStream findExcesses(LinkBaselines baselines, double[] bandRates, double minEvidence) {
     return scanRows(
         baselines,
         scan -> {
@@ -116,7 +109,6 @@ public final class LinkScans {
     }
     return rows.intStream().map(row -> 2 * links.getLink(row >> 1) + (row & 1));
   }
-
 
   private void collectRows(IntList rows) {
     for (int index = findMargin(0); index < rowCount; index = findMargin(index + 1)) {

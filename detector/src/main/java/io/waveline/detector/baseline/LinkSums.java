@@ -1,19 +1,20 @@
 package io.waveline.detector.baseline;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static io.waveline.detector.scoring.Severity.BAND_COUNT;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.stream.IntStream;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.LinkRows;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
-import static io.waveline.detector.scoring.Severity.BAND_COUNT;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sums of one window's counts over all host links, and over the ingress links of each switch.

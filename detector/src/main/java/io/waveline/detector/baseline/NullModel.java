@@ -1,20 +1,18 @@
 package io.waveline.detector.baseline;
 
+import static io.waveline.detector.scoring.Severity.BAND_COUNT;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.Codecs;
-import java.util.function.Function;
-import java.util.List;
-import static io.waveline.detector.scoring.Severity.BAND_COUNT;
-
 import io.waveline.detector.rounds.LinkCounts;
-import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
-import io.waveline.window.Parallelism;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 
@@ -52,7 +50,7 @@ public final class NullModel {
   private static final int MIN_HETEROGENEITY_AGE = 3;
 
   private final Topology topology;
-  
+
   private final LinkBaselines baselines;
   private final double[] levelRates = new double[Severity.LEVEL_COUNT];
   private final double[] bandRates = new double[BAND_COUNT];
@@ -134,7 +132,8 @@ public final class NullModel {
       Function<double[], ExcessRates> getExcesses) {
     BinaryReader reader = new BinaryReader(parameters);
     double[] pooledRates = Codecs.readDoubles(reader, new double[BAND_COUNT]);
-    NullModel model = new NullModel(topology, baselines, pooledRates, getExcesses.apply(pooledRates));
+    NullModel model =
+        new NullModel(topology, baselines, pooledRates, getExcesses.apply(pooledRates));
     for (double[] values :
         List.of(model.bandRates, model.levelRates, model.tolerances, model.deviations)) {
       Codecs.readDoubles(reader, values);
@@ -146,7 +145,6 @@ public final class NullModel {
     model.loadFactor = reader.readDouble();
     return model;
   }
-
 
   /** Returns the rate of {@code band} on a typical link, tolerance included. */
   public double getBandRate(int link, int band) {
@@ -202,8 +200,7 @@ public final class NullModel {
 
   /** Returns the standard deviation of the persistent relative error of host links' mild rates. */
   public double getHostDeviation() {
-    return Math.max(deviations[0],
-        isTrafficShifted() ? SHIFTED_TRAFFIC_DEVIATION : 0);
+    return Math.max(deviations[0], isTrafficShifted() ? SHIFTED_TRAFFIC_DEVIATION : 0);
   }
 
   /** Returns whether the fabric's traffic is far from that of the baselines, as in a surge. */
@@ -245,8 +242,7 @@ public final class NullModel {
   private void setTolerances() {
     double hostDeviation = getHostDeviation();
     double coreDeviation =
-        Math.max(deviations[1],
-            isTrafficShifted() ? SHIFTED_TRAFFIC_DEVIATION / 3 : 0);
+        Math.max(deviations[1], isTrafficShifted() ? SHIFTED_TRAFFIC_DEVIATION / 3 : 0);
     for (int index = 0; index < tolerances.length; index++) {
       double deviation =
           Math.min(MAX_DEVIATION, index < BAND_COUNT ? hostDeviation : coreDeviation);
@@ -261,7 +257,6 @@ public final class NullModel {
   public float getExcessRate(int link, int channel, int band) {
     return excesses.getRate(link, channel, band);
   }
-
 
   /** See {@link ExcessRates#findSlowHostLinks}. It requires the localizer's model. */
   public BitSet findSlowHostLinks() {
@@ -282,7 +277,8 @@ public final class NullModel {
 
   public float getDispersion(int link, int band) {
     boolean isHostLink = topology.isHostLink(link);
-    return dispersions[(isHostLink ? 0 : BAND_COUNT) + band] + getSamplingDispersion(isHostLink, band);
+    return dispersions[(isHostLink ? 0 : BAND_COUNT) + band]
+        + getSamplingDispersion(isHostLink, band);
   }
 
   /** Returns the variance that the trace sample adds to a count, over the count's mean. */
@@ -301,8 +297,6 @@ public final class NullModel {
     return loadFactor;
   }
 
-
-
   /**
    * Raises the band rates to this window's winsorized mean over the host links, so that a change
    * that affects the whole fabric makes no link stand out.
@@ -312,7 +306,7 @@ public final class NullModel {
   public void adaptToWindow(LinkCounts counts, LinkSums sums, IntPredicate isCovered) {
     traceStride = counts.getTraceStride();
     mildStride = counts.getMildStride();
-    int step = 1 + hostCount / 20_000;
+    int step = LinkSample.ofHostLinks(topology).step();
     for (int band = 0; band < BAND_COUNT; band++) {
       for (int pass = 0; pass < WINSORIZING_PASSES; pass++) {
         double outlierSum = 0;
@@ -353,7 +347,8 @@ public final class NullModel {
    * Sets each level's rate to the higher of the pooled rate and that of this window's healthy
    * flows.
    */
-  public void setLevelRates(FabricRates pooled, double[] outlierCounts, double scoredCount, double recordCount) {
+  public void setLevelRates(
+      FabricRates pooled, double[] outlierCounts, double scoredCount, double recordCount) {
     for (int level = 1; level < Severity.LEVEL_COUNT; level++) {
       double exposure = level == Severity.STALLED_LEVEL ? recordCount : scoredCount;
       levelRates[level] =
@@ -378,23 +373,28 @@ public final class NullModel {
             bandRates[Severity.MILD]
                 + getExcessRate(directedLink >> 1, directedLink & 1, Severity.MILD)
                     / MIN_TOLERANCES[Severity.MILD];
+    LinkSample hostSample = LinkSample.ofHostLinks(topology);
+    LinkSample coreSample = LinkSample.ofCoreLinks(topology);
     if (pooled.getAge() >= MIN_HETEROGENEITY_AGE) {
-      pooled.hostHeterogeneity.learnWindow(counts, mildRates, ignoredLinks, 0, hostCount);
-      pooled.coreHeterogeneity.learnWindow(
-          counts, mildRates, ignoredLinks, hostCount, topology.getLinkCount());
+      pooled.hostHeterogeneity.learnWindow(counts, mildRates, ignoredLinks, hostSample);
+      pooled.coreHeterogeneity.learnWindow(counts, mildRates, ignoredLinks, coreSample);
     }
-    learnDispersion(pooled, counts, ignoredLinks, 0, topology.getHostLinkCount(), true);
-    learnDispersion(pooled, counts, ignoredLinks, topology.getHostLinkCount(), topology.getLinkCount(), false);
+    learnDispersion(pooled, counts, ignoredLinks, hostSample, true);
+    learnDispersion(pooled, counts, ignoredLinks, coreSample, false);
   }
 
-  private void learnDispersion(FabricRates pooled, LinkCounts counts, BitSet ignoredLinks, int firstLink, int endLink, boolean isHostLink) {
-    int step = 1 + (endLink - firstLink) / 20_000;
+  private void learnDispersion(
+      FabricRates pooled,
+      LinkCounts counts,
+      BitSet ignoredLinks,
+      LinkSample sample,
+      boolean isHostLink) {
     for (int band = 0; band < BAND_COUNT; band++) {
       double dispersion =
           pooled.getDispersion(isHostLink, band) + getSamplingDispersion(isHostLink, band);
       double squareSum = 5;
       double expectedSum = 5;
-      for (int link = firstLink; link < endLink; link += step) {
+      for (int link = sample.firstLink(); link < sample.endLink(); link += sample.step()) {
         for (int channel = 0; channel < 2 && !ignoredLinks.get(link); channel++) {
           double expected =
               counts.getExposure(link, channel, band)
@@ -412,8 +412,4 @@ public final class NullModel {
   private static double computeLowerBound(double count, double exposure) {
     return exposure > 0 ? (count - Math.sqrt(count)) / exposure : 0;
   }
-
-
-
-
 }

@@ -1,14 +1,14 @@
 package io.waveline.detector.baseline;
 
-import java.util.BitSet;
-import java.util.Map;
-import java.util.TreeMap;
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
 import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Parallel links carry the same traffic, so they drift together. They therefore bound a core link's
@@ -76,7 +76,6 @@ public final class ParallelBaselines {
     }
     return Optional.of(rates);
   }
-
 
   private static double[] listOtherRates(int[] set, int link, int band, LinkBaselines baselines) {
     return Arrays.stream(set)

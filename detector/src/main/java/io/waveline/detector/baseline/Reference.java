@@ -7,7 +7,6 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
-import io.waveline.fabric.Topology;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
@@ -123,8 +122,7 @@ final class Reference {
   }
 
   /** Takes in one window, and returns whether it has restored the link's baseline. */
-  boolean advanceWindow(
-      int link, LearnedWindow window, HostOffsets referenceOffsets) {
+  boolean advanceWindow(int link, LearnedWindow window, HostOffsets referenceOffsets) {
     boolean isFrozen = window.decisions().frozenLinks().get(link);
     boolean isBusy = window.isBusyLink().test(link);
     double departure =
@@ -259,7 +257,9 @@ final class Reference {
   private boolean detectEnd(int link, LearnedWindow window) {
     // Under offsets that fit it, a slow host has the outliers of a healthy one.
     double minRate =
-        window.decisions().learnedAdvisoryLinks().get(link) ? window.model().getFabricRate(Severity.MILD) : 0;
+        window.decisions().learnedAdvisoryLinks().get(link)
+            ? window.model().getFabricRate(Severity.MILD)
+            : 0;
     for (int direction = 0; direction < 2; direction++) {
       float recordCount = window.counts().getExposure(link, direction, Severity.MILD);
       float outlierCount = 0;
@@ -279,7 +279,8 @@ final class Reference {
                   0,
                   endScores[direction]
                       + logRatio / window.model().getDispersion(link, Severity.MILD));
-      if (!window.decisions().frozenLinks().get(link) && endScores[direction] < ENDED_EVIDENCE / 4) {
+      if (!window.decisions().frozenLinks().get(link)
+          && endScores[direction] < ENDED_EVIDENCE / 4) {
         recentOutlierCounts[direction] =
             RECENT_RETENTION * recentOutlierCounts[direction] + outlierCount;
         recentRecordCounts[direction] =

@@ -1,15 +1,14 @@
 package io.waveline.detector.baseline;
 
-import java.util.stream.IntStream;
-import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.scoring.LogThroughput;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
 import java.util.BitSet;
-import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Bounds what baselines and host offsets learn by their older past. One that departs too far from
@@ -46,19 +45,21 @@ public final class ReferenceBaselines {
         .forEach(
             link -> references.computeIfAbsent(link, _ -> new Reference(window.baselines(), link)));
     BitSet restoredLinks = new BitSet();
-    
+
     references.forEach(
         (link, reference) -> {
           if (window.decisions().acceptedLinks().get(link)) {
             reference.acceptChange(link, window.baselines(), window.model());
           }
-          
+
           if (!window.decisions().impairedLinks().get(link)
               && window.baselines().getAge(link) >= REFERENCE_AGE / 2) {
             restoredLinks.set(link, reference.advanceWindow(link, window, offsets));
           }
         });
-    window.decisions().healthyOffsets()
+    window
+        .decisions()
+        .healthyOffsets()
         .forEach(
             (link, healthy) -> {
               unlearnFault(link, healthy, window);
@@ -171,7 +172,10 @@ public final class ReferenceBaselines {
     links.or(window.decisions().acceptedLinks());
     // A core link has no offsets, so it can depart only by an excess.
     BitSet testedLinks = window.model().copyExcessLinks();
-    offsets.getLinks().listHostRanges().forEach(range -> testedLinks.set(range.start(), range.end()));
+    offsets
+        .getLinks()
+        .listHostRanges()
+        .forEach(range -> testedLinks.set(range.start(), range.end()));
     BitSet referencedLinks = new BitSet();
     references.keySet().forEach(referencedLinks::set);
     for (int link = testedLinks.nextSetBit(0); link >= 0; link = testedLinks.nextSetBit(link + 1)) {
@@ -217,7 +221,9 @@ public final class ReferenceBaselines {
   /** Takes the references of {@code links} from {@code source}, which keeps sharing them. */
   public void addLinks(ReferenceBaselines source, RangeIndex links) {
     offsets.copyLinks(source.offsets, links);
-    links.listRanges().forEach(range -> references.putAll(source.references.subMap(range.start(), range.end())));
+    links
+        .listRanges()
+        .forEach(range -> references.putAll(source.references.subMap(range.start(), range.end())));
   }
 
   /** Reads references that were written with the index {@code links}. */

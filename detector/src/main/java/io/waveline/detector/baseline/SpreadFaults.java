@@ -1,15 +1,16 @@
 package io.waveline.detector.baseline;
 
+import static io.waveline.detector.scoring.Severity.BAND_COUNT;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.rounds.RangeIndex;
+import io.waveline.detector.scoring.FastLog;
 import java.util.List;
 import java.util.Map;
-import io.waveline.detector.rounds.RangeIndex;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import static io.waveline.detector.scoring.Severity.BAND_COUNT;
+import java.util.stream.Stream;
 
 /**
  * Behind an opaque hash in a small fabric, one faulty link raises the rates of all hosts and of

@@ -2,9 +2,10 @@ package io.waveline.detector.candidate;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.Comparator;
 import io.waveline.detector.baseline.HostOffsets;
+import java.util.Comparator;
 import java.util.List;
+
 /**
  * A {@link HostAudit} that is due.
  *

@@ -1,22 +1,19 @@
 package io.waveline.detector.candidate;
 
-import io.waveline.detector.baseline.LearnDecisions;
-import io.waveline.detector.baseline.ParallelBaselines;
 import io.waveline.detector.attribution.causes.CountCause;
 import io.waveline.detector.attribution.model.FlowSelection;
 import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.detector.baseline.CandidateFilter;
 import io.waveline.detector.baseline.FabricRates;
 import io.waveline.detector.baseline.HostOffsets;
-import io.waveline.detector.baseline.LearnedWindow;
-import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.baseline.LearnDecisions;
 import io.waveline.detector.baseline.MultihomedHosts;
+import io.waveline.detector.baseline.ParallelBaselines;
 import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.lifecycle.OpenAlarm;
 import io.waveline.detector.localization.CandidateView;
 import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.WindowEvidence;
-import io.waveline.detector.observation.Incasts;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.OutlierFlow;
 import io.waveline.detector.scoring.LogThroughput;
@@ -28,9 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Selects the links whose baselines must not learn a window, and dismisses the weak candidates. */
 public final class BaselineFreezer {
@@ -143,7 +138,6 @@ public final class BaselineFreezer {
     return links.collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
-
   /**
    * Returns the links of the hosts whose offsets learn although another link's slow flows freeze
    * their baselines. The error of a frozen offset would otherwise accumulate as evidence for as
@@ -159,11 +153,9 @@ public final class BaselineFreezer {
     return links;
   }
 
-
-
   /**
-   * Returns the links whose baselines must start anew, and freezes them. The hosts below a link that
-   * was faulty from the start have learned its slow flows as their own.
+   * Returns the links whose baselines must start anew, and freezes them. The hosts below a link
+   * that was faulty from the start have learned its slow flows as their own.
    */
   public BitSet freezeClearedLinks() {
     Topology topology = observation.getTopology();
@@ -180,9 +172,6 @@ public final class BaselineFreezer {
   private boolean isYoung(int link) {
     return observation.scans().youngLinks().get(link);
   }
-
-
-
 
   /** The other links of a cause's slow flows must not learn those flows as their own baseline. */
   private void freezeCrossedLinks(WindowEvidence evidence) {
@@ -204,8 +193,7 @@ public final class BaselineFreezer {
           index < record.hops().length && record.getBand() != Severity.MILD;
           index++) {
         int link = record.hops()[index] >> 2;
-        if (link != evidence.link
-            && (isCoreCause || !isYoung(link))) {
+        if (link != evidence.link && (isCoreCause || !isYoung(link))) {
           crossedLinks.set(link);
         }
       }

@@ -2,14 +2,15 @@ package io.waveline.detector.candidate;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.topology.TopologyChange;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import io.waveline.detector.topology.TopologyChange;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** The {@link HostAudit} objects that are under way. The link partitions propose them. */
 public final class HostAudits {
   private final Map<Integer, HostAudit> auditsByLink = new TreeMap<>();

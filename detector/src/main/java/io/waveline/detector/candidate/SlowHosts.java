@@ -1,9 +1,9 @@
 package io.waveline.detector.candidate;
 
-import java.util.BitSet;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.topology.TopologyChange;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;

@@ -7,9 +7,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.attribution.causes.QueueDepths;
 import io.waveline.detector.baseline.CandidateFilter;
-import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.baseline.NullModel;
-import io.waveline.detector.baseline.ReferenceBaselines;
 import io.waveline.detector.lifecycle.Advisories;
 import io.waveline.detector.lifecycle.OpenAlarm;
 import io.waveline.detector.lifecycle.RemovedAlarms;
@@ -168,7 +166,7 @@ public final class Watchlist implements WatchedLinks {
     }
     audits.getLinks().forEach(link -> candidates.computeIfAbsent(link, Candidate::new));
     candidates.forEach((link, candidate) -> candidate.setAudited(audits.findAudit(link) != null));
-    
+
     candidates.keySet().forEach(observation.model()::adaptToLink);
     int[] links = candidates.keySet().stream().mapToInt(Integer::intValue).toArray();
     BitSet thinnedLinks = new BitSet();
@@ -425,7 +423,6 @@ public final class Watchlist implements WatchedLinks {
     }
     return links;
   }
-
 
   public boolean containsLink(int link) {
     return candidates.containsKey(link);

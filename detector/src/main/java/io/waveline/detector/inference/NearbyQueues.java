@@ -4,8 +4,6 @@ import io.waveline.detector.attribution.causes.AttributionInput;
 import io.waveline.detector.candidate.Candidate;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.localization.WindowEvidence.Member;
-import io.waveline.detector.measurement.SwitchEvidence;
-import io.waveline.detector.observation.Incasts;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.OutlierFlow;
 import io.waveline.detector.scoring.FabricLayout;
@@ -28,8 +26,6 @@ import java.util.stream.IntStream;
 final class NearbyQueues {
   /** The candidate's share of slow flows, relative to the congested link's. */
   private static final double MAX_DILUTION = 0.5;
-
-  
 
   private final Observation observation;
   private final Topology topology;
@@ -64,7 +60,6 @@ final class NearbyQueues {
         }
       }
     }
-    
   }
 
   Optional<AttributionInput.NearbyQueue> findQueue(WindowEvidence evidence) {

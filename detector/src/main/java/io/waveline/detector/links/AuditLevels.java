@@ -1,19 +1,20 @@
 package io.waveline.detector.links;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.waveline.detector.candidate.AuditProposal;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
 import io.waveline.detector.baseline.HostOffsets;
-import io.waveline.detector.partition.IndexRange;
 import io.waveline.detector.baseline.LearnedWindow;
-import java.util.List;
-import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.baseline.ReferenceBaselines;
-import io.waveline.fabric.Topology;
+import io.waveline.detector.candidate.AuditProposal;
+import io.waveline.detector.partition.IndexRange;
+import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.topology.TopologyChange;
+import io.waveline.fabric.Topology;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
 /**
  * Proposes an audit of each host that has learned slow flows: once against its peers, and against
  * its reference whenever it has departed further from that.

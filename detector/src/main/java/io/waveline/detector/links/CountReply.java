@@ -2,11 +2,12 @@ package io.waveline.detector.links;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.baseline.LinkSums;
-import java.util.List;
+import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.fabric.Topology;
+import java.util.List;
+
 /** What the localizer needs from the counts of all links to adapt the null model. */
 public record CountReply(boolean hasOpaqueFlows, LinkSums sums) {
   static void writeReply(

@@ -3,6 +3,7 @@ package io.waveline.detector.links;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import java.util.List;
+
 /**
  * The results of the partitions' {@link LinkPass} objects.
  *

@@ -1,18 +1,19 @@
 package io.waveline.detector.links;
 
-import java.util.ArrayList;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
+import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.rounds.FetchedIndex;
+import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.rounds.RangeIndex;
+import io.waveline.detector.rounds.TraceSample;
+import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import io.waveline.detector.baseline.LinkBaselines;
-import io.waveline.detector.rounds.LinkCounts;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import io.waveline.detector.rounds.RangeIndex;
-import io.waveline.fabric.Topology;
-import io.waveline.detector.rounds.TraceSample;
+
 /**
  * The localizer's sparse tables of one window. A read of a link whose rows have not arrived is a
  * miss: it returns zeros, and the pass that made it must be discarded.

@@ -1,27 +1,28 @@
 package io.waveline.detector.links;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
 import io.waveline.detector.baseline.CandidateFilter;
-import io.waveline.detector.rounds.Codecs;
-import java.util.Comparator;
-import io.waveline.detector.observation.Incasts;
 import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.candidate.Watchlist;
+import io.waveline.detector.measurement.SwitchEvidence;
+import io.waveline.detector.observation.Incasts;
+import io.waveline.detector.observation.LinkView;
+import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.LinkRows;
-import io.waveline.detector.observation.LinkView;
+import io.waveline.detector.rounds.RangeIndex;
+import io.waveline.detector.volume.VolumeDrop;
+import io.waveline.fabric.Topology;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import io.waveline.detector.rounds.RangeIndex;
-import java.util.stream.Stream;
-import io.waveline.detector.measurement.SwitchEvidence;
-import io.waveline.fabric.Topology;
 import java.util.TreeMap;
-import io.waveline.detector.volume.VolumeDrop;
-import io.waveline.detector.candidate.Watchlist;
+import java.util.stream.Stream;
+
 /**
  * The links that the passes over one window's counts have found. The rows of the hits come with it.
  *
@@ -54,7 +55,11 @@ public record FilterReply(
     FilterReply merged =
         new FilterReply(new ArrayList<>(), new TreeMap<>(), new BitSet(), new BitSet());
     replies.forEach(reply -> merged.addFrom(new BinaryReader(reply.body())));
-    return new FilterReply(selectHits(merged.hits, rankedLinks), merged.floodedLinks, merged.fullDirectedLinks, merged.droppedDirectedLinks);
+    return new FilterReply(
+        selectHits(merged.hits, rankedLinks),
+        merged.floodedLinks,
+        merged.fullDirectedLinks,
+        merged.droppedDirectedLinks);
   }
 
   void writeTo(BinaryWriter writer, RangeIndex links) {
@@ -88,9 +93,11 @@ public record FilterReply(
             hits.stream().filter(hit -> rankedLinks.get(hit.link())),
             hits.stream()
                 .filter(hit -> !rankedLinks.get(hit.link()))
-                .sorted(Comparator.<CandidateFilter.Hit>comparingDouble(hit -> -hit.score()).thenComparingInt(CandidateFilter.Hit::link))
-.limit(Watchlist.MAX_CANDIDATE_COUNT))
-.sorted(Comparator.comparingInt(CandidateFilter.Hit::link))
+                .sorted(
+                    Comparator.<CandidateFilter.Hit>comparingDouble(hit -> -hit.score())
+                        .thenComparingInt(CandidateFilter.Hit::link))
+                .limit(Watchlist.MAX_CANDIDATE_COUNT))
+        .sorted(Comparator.comparingInt(CandidateFilter.Hit::link))
         .toList();
   }
 

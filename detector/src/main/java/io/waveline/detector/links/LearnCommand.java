@@ -2,15 +2,16 @@ package io.waveline.detector.links;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
-import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.detector.baseline.LearnDecisions;
+import io.waveline.detector.rounds.RangeIndex;
+import io.waveline.fabric.Topology;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
-import io.waveline.detector.rounds.RangeIndex;
-import io.waveline.window.checkpoint.Section;
 import java.util.stream.Stream;
-import io.waveline.fabric.Topology;
+
 /**
  * The changes of the links' state that follow from one window. The localizer's checkpoint of that
  * window holds it, and the partitions apply it in the first round of the next.

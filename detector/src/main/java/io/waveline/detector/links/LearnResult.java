@@ -1,22 +1,24 @@
 package io.waveline.detector.links;
 
-import java.util.ArrayList;
-import io.waveline.detector.candidate.AuditProposal;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
+import io.waveline.detector.candidate.AuditProposal;
+import io.waveline.detector.candidate.Watchlist;
+import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import io.waveline.detector.rounds.RangeIndex;
-import io.waveline.window.checkpoint.Section;
 import java.util.stream.Stream;
-import io.waveline.detector.candidate.Watchlist;
+
 /**
  * What the localizer's state must take over from a {@link LearnCommand} that has been applied.
  *
  * @param restoredLinks those whose baselines have returned to their references
- * @param departedLinks the command's slow host links that may have departed from an earlier baseline
+ * @param departedLinks the command's slow host links that may have departed from an earlier
+ *     baseline
  * @param acceptedLinks the command's slow host links whose baselines have an accepted change
  */
 public record LearnResult(

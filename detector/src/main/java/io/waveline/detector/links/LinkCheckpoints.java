@@ -1,13 +1,14 @@
 package io.waveline.detector.links;
 
-import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.detector.baseline.RemovedBaselines;
 import io.waveline.detector.partition.LinkRange;
-import java.util.List;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.rounds.RangeIndex;
-import io.waveline.detector.baseline.RemovedBaselines;
-import io.waveline.window.checkpoint.Section;
 import io.waveline.fabric.Topology;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+import java.util.List;
+
 /** The operations on the checkpoints of all pods together, which are rare. */
 public final class LinkCheckpoints {
   /** In the localizer's checkpoint. Its size depends only on the removed links. */
@@ -23,7 +24,8 @@ public final class LinkCheckpoints {
   }
 
   /**
-   * Returns the checkpoints of the pods of {@code current}, from those of {@code previous}, and updates {@code central}.
+   * Returns the checkpoints of the pods of {@code current}, from those of {@code previous}, and
+   * updates {@code central}.
    */
   public static List<Checkpoint> changeTopology(
       Checkpoint central, List<Checkpoint> pods, Topology previous, Topology current, long timeMs) {

@@ -1,19 +1,20 @@
 package io.waveline.detector.links;
 
-import io.waveline.detector.candidate.AuditProposal;
-import java.util.BitSet;
-import io.waveline.detector.observation.Capacities;
 import io.waveline.detector.baseline.ExcessRates;
-import io.waveline.detector.observation.Incasts;
 import io.waveline.detector.baseline.LearnedWindow;
 import io.waveline.detector.baseline.LinkBaselines;
-import java.util.List;
 import io.waveline.detector.baseline.MultihomedHosts;
 import io.waveline.detector.baseline.NullModel;
-import java.util.Optional;
 import io.waveline.detector.baseline.ReferenceBaselines;
-import java.util.function.Supplier;
+import io.waveline.detector.candidate.AuditProposal;
+import io.waveline.detector.observation.Capacities;
+import io.waveline.detector.observation.Incasts;
 import io.waveline.fabric.Topology;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
 /** Applies a {@link LearnCommand} to a {@link LinkState}. */
 final class LinkLearner {
   private final Topology topology;

@@ -2,27 +2,28 @@ package io.waveline.detector.links;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
 import io.waveline.detector.baseline.CandidateFilter;
-import io.waveline.detector.observation.Capacities;
-import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.detector.baseline.ExcessRates;
-import io.waveline.detector.partition.IndexRange;
-import java.util.stream.IntStream;
 import io.waveline.detector.baseline.LinkBaselines;
-import io.waveline.detector.rounds.LinkCounts;
-import io.waveline.detector.observation.LinkPass;
-import io.waveline.detector.partition.LinkRange;
-import io.waveline.detector.observation.LinkView;
-import java.util.List;
 import io.waveline.detector.baseline.NullModel;
-import java.util.Optional;
+import io.waveline.detector.observation.Capacities;
+import io.waveline.detector.observation.LinkPass;
+import io.waveline.detector.observation.LinkView;
+import io.waveline.detector.partition.IndexRange;
+import io.waveline.detector.partition.LinkRange;
 import io.waveline.detector.partition.Partition;
 import io.waveline.detector.partition.PartitionLayout;
-import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.partition.Stage;
+import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
+import io.waveline.window.checkpoint.Checkpoint;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
 /**
  * The state and the counts of some consecutive pods during one window. It learns the previous
  * window in its first round, so its checkpoints hold the state before this window and its counts.
@@ -76,7 +77,10 @@ public final class LinkPartition implements Partition {
       case PREPARE -> prepareWindow(LinkRequest.Prepare.readFrom(reader)).writeTo(body, links);
       case COUNT ->
           CountReply.writeReply(
-              body, context.topology(), sumCounts(LinkRequest.Count.readFrom(reader), summaries), links);
+              body,
+              context.topology(),
+              sumCounts(LinkRequest.Count.readFrom(reader), summaries),
+              links);
       case FILTER -> {
         LinkRequest.Filter filter = LinkRequest.Filter.readFrom(reader);
         FilterReply reply =

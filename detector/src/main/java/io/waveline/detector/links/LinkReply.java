@@ -3,6 +3,7 @@ package io.waveline.detector.links;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import java.util.List;
+
 /** The reply of one link partition: the rows that it returns, and the body for its round. */
 @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
 public record LinkReply(byte[] rows, byte[] body) {

@@ -2,16 +2,17 @@ package io.waveline.detector.links;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
-import io.waveline.detector.observation.Capacities;
-import io.waveline.detector.rounds.Codecs;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.waveline.detector.baseline.NullModel;
+import io.waveline.detector.observation.Capacities;
 import io.waveline.detector.partition.PartitionLayout;
+import io.waveline.detector.partition.Stage;
+import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.scoring.Severity;
-import io.waveline.detector.partition.Stage;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** What the localizer sends to the link partitions in one round. Each gets its own links' part. */
 @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
 public sealed interface LinkRequest {

@@ -1,9 +1,10 @@
 package io.waveline.detector.links;
 
-import java.util.BitSet;
-import java.util.stream.IntStream;
 import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.fabric.Topology;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
 /** Collects the links whose rows the localizer requests in one round. */
 public final class LinkSelection {
   private final Topology topology;

@@ -1,17 +1,18 @@
 package io.waveline.detector.links;
 
 import io.waveline.common.BinaryWriter;
-import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.detector.baseline.HostOffsets;
 import io.waveline.detector.baseline.LinkBaselines;
-import io.waveline.detector.partition.LinkRange;
-import java.util.List;
-import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.baseline.ReferenceBaselines;
 import io.waveline.detector.baseline.RemovedBaselines;
-import io.waveline.window.checkpoint.Section;
-import io.waveline.fabric.Topology;
+import io.waveline.detector.partition.LinkRange;
+import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.topology.TopologyChange;
+import io.waveline.fabric.Topology;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+import java.util.List;
+
 /**
  * What is learned about the links of a pod, a partition or a topology. Its components are mutable.
  */
@@ -33,7 +34,8 @@ record LinkState(
   private static final Section FIRST_AUDITS = new Section("host_audits", 1);
 
   /** The sections that a checkpoint without partitions has for all links. */
-  static final List<Section> UNPARTITIONED_SECTIONS = List.of(BASELINES, HOSTS, REFERENCES, AUDIT_LEVELS);
+  static final List<Section> UNPARTITIONED_SECTIONS =
+      List.of(BASELINES, HOSTS, REFERENCES, AUDIT_LEVELS);
 
   /** Decodes the state of {@code links}. A component without its section starts anew. */
   static LinkState readFrom(Checkpoint checkpoint, RangeIndex links) {
@@ -49,11 +51,15 @@ record LinkState(
         hosts,
         checkpoint
             .readAnyVersion(
-                REFERENCES, (reader, version) -> ReferenceBaselines.readFrom(reader, version, links))
+                REFERENCES,
+                (reader, version) -> ReferenceBaselines.readFrom(reader, version, links))
             .orElseGet(() -> ReferenceBaselines.create(hosts)),
         checkpoint
             .readSection(AUDIT_LEVELS, reader -> AuditLevels.readFrom(reader, links))
-            .or(() -> checkpoint.readSection(FIRST_AUDITS, reader -> AuditLevels.readFrom(reader, links)))
+            .or(
+                () ->
+                    checkpoint.readSection(
+                        FIRST_AUDITS, reader -> AuditLevels.readFrom(reader, links)))
             .orElseGet(() -> new AuditLevels(links)));
   }
 
@@ -82,7 +88,6 @@ record LinkState(
     checkpoint.writeSection(REFERENCES, references::writeTo);
     checkpoint.writeSection(AUDIT_LEVELS, auditLevels::writeTo);
   }
-
 
   /** Maps the state of all links of {@code previous} to those of {@code current}. */
   LinkState changeTopology(

@@ -1,16 +1,17 @@
 package io.waveline.detector.links;
 
 import io.waveline.common.BinaryReader;
-import java.util.BitSet;
-import io.waveline.window.checkpoint.Checkpoint;
-import java.util.function.Function;
-import io.waveline.detector.rounds.LinkCounts;
-import io.waveline.detector.partition.LinkRange;
 import io.waveline.detector.observation.LinkView;
-import java.util.List;
+import io.waveline.detector.partition.LinkRange;
+import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.RangeIndex;
-import io.waveline.window.checkpoint.Section;
 import io.waveline.detector.scoring.Severity;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+
 /**
  * A window that is counted but not yet learned. The checkpoint of each pod holds its part.
  *
@@ -23,11 +24,14 @@ record PendingWindow(RangeIndex links, LinkCounts counts, BitSet inactiveLinks) 
 
   static PendingWindow create(LinkView view, RangeIndex links) {
     BitSet inactiveLinks = new BitSet();
-    links.getSwitchLinks().stream().filter(link -> isInactive(link, view)).forEach(inactiveLinks::set);
+    links.getSwitchLinks().stream()
+        .filter(link -> isInactive(link, view))
+        .forEach(inactiveLinks::set);
     return new PendingWindow(links, view.counts(), inactiveLinks);
   }
 
-  static PendingWindow joinPods(RangeIndex links, List<LinkRange> pods, List<Checkpoint> checkpoints) {
+  static PendingWindow joinPods(
+      RangeIndex links, List<LinkRange> pods, List<Checkpoint> checkpoints) {
     PendingWindow window =
         new PendingWindow(links, LinkCounts.createForLearning(links), new BitSet());
     for (int index = 0; index < pods.size(); index++) {

@@ -1,18 +1,19 @@
 package io.waveline.detector.links;
 
-import io.waveline.detector.candidate.BaselineFreezer;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
-import io.waveline.detector.observation.Capacities;
 import io.waveline.detector.baseline.ExcessRates;
+import io.waveline.detector.candidate.BaselineFreezer;
+import io.waveline.detector.observation.Capacities;
 import io.waveline.detector.partition.IndexRange;
-import java.util.List;
-import java.util.Map;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.fabric.Topology;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+
 /**
  * What the links' learned state contributes to a window before it is counted.
  *

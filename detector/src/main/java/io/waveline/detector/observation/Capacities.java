@@ -2,12 +2,11 @@ package io.waveline.detector.observation;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.detector.rounds.Codecs;
-import java.util.List;
-import io.waveline.detector.rounds.RangeIndex;
-import java.util.TreeMap;
 import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.baseline.LinkSample;
 import io.waveline.detector.baseline.LinkScans;
+import io.waveline.detector.rounds.Codecs;
+import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.detector.scoring.LinkSpeeds;
 import io.waveline.fabric.Topology;
@@ -20,8 +19,11 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,9 +67,9 @@ public final class Capacities {
   private final Int2DoubleMap contradictedSpeedsGbps = new Int2DoubleOpenHashMap();
 
   /** By link: its stated utilization. */
-private final Map<Integer, Float> overloadedLinks;
+  private final Map<Integer, Float> overloadedLinks;
 
-private final UsualLoads hostLoads;
+  private final UsualLoads hostLoads;
   private final UsualLoads coreLoads;
 
   /** The mean and the highest stated utilization of a sample of one class of links. */
@@ -100,8 +102,8 @@ private final UsualLoads hostLoads;
     return new Capacities(
         topology,
         baselines,
-        sampleLoads(baselines, 0, 2 * topology.getHostLinkCount()),
-        sampleLoads(baselines, 2 * topology.getHostLinkCount(), topology.getDirectedLinkCount()),
+        sampleLoads(baselines, LinkSample.ofHostLinks(topology)),
+        sampleLoads(baselines, LinkSample.ofCoreLinks(topology)),
         new BitSet(),
         new BitSet(),
         overloadedLinks);
@@ -169,7 +171,6 @@ private final UsualLoads hostLoads;
     return capacities;
   }
 
-
   /** Returns the bytes that fill one direction of {@code link} for a window. */
   public double getCapacityBytes(int link) {
     return LinkBaselines.getWindowCapacityBytes(topology, link) * getScale(link);
@@ -199,7 +200,7 @@ private final UsualLoads hostLoads;
 
   /** Reports the speeds that are in another unit, or that the usual loads contradict. */
   public void addProblems(InputProblem.Collector problems) {
-    
+
     double maxUtilization =
         overloadedLinks.size() > MAX_NOISY_LINK_SHARE * topology.getLinkCount()
             ? MAX_LINK_UTILIZATION
@@ -211,11 +212,12 @@ private final UsualLoads hostLoads;
       problems.addSubject(
           Kind.OVERSTATED_SPEEDS, topology.getLinkId(link), contradictedSpeedsGbps.get(link));
     }
-    overloadedLinks.forEach((link, statedUtilization) -> {
- if (statedUtilization > maxUtilization) {
- problems.addSubject(Kind.OVERLOADED_LINKS, topology.getLinkId(link), statedUtilization);
- }
- });
+    overloadedLinks.forEach(
+        (link, statedUtilization) -> {
+          if (statedUtilization > maxUtilization) {
+            problems.addSubject(Kind.OVERLOADED_LINKS, topology.getLinkId(link), statedUtilization);
+          }
+        });
     double utilization = Math.max(hostLoads.mean, coreLoads.mean);
     if (topology.getHostLinkCount() >= MIN_LOADED_HOST_COUNT
         && utilization > 0
@@ -233,8 +235,8 @@ private final UsualLoads hostLoads;
 
   /** Returns the busiest of a sample of the links without {@link #isScaleVerified}. */
   public @Nullable LinkLoad findUnverifiedLoad() {
-    int step = topology.getLinkCount() / MAX_SAMPLE_SIZE + 1;
-    return IntStream.iterate(0, link -> link < topology.getLinkCount(), link -> link + step)
+    return Stream.of(LinkSample.ofHostLinks(topology), LinkSample.ofCoreLinks(topology))
+        .flatMapToInt(sample -> sample.thinTo(MAX_SAMPLE_SIZE).listLinks())
         .filter(link -> !isScaleVerified(link) && getStatedUtilization(link) > 0)
         .boxed()
         .max(Comparator.comparingDouble(this::getStatedUtilization))
@@ -246,10 +248,10 @@ private final UsualLoads hostLoads;
   }
 
   private double getStatedUtilization(int link) {
- return getStatedUtilization(baselines, link);
-}
+    return getStatedUtilization(baselines, link);
+  }
 
-private static float getStatedUtilization(LinkBaselines baselines, int link) {
+  private static float getStatedUtilization(LinkBaselines baselines, int link) {
     return Math.max(
         baselines.getMeanUtilization(2 * link), baselines.getMeanUtilization(2 * link + 1));
   }
@@ -289,11 +291,13 @@ private static float getStatedUtilization(LinkBaselines baselines, int link) {
     return (topology.isHostLink(link) ? hostLoads : coreLoads).mean;
   }
 
-  /** Leaves out single links with a misstated speed. The odd step visits both directions. */
-  private static UsualLoads sampleLoads(LinkBaselines baselines,int firstDirectedLink, int endDirectedLink) {
-    int step = (endDirectedLink - firstDirectedLink) / MAX_SAMPLE_SIZE | 1;
+  /** Leaves out single links with a misstated speed. */
+  private static UsualLoads sampleLoads(LinkBaselines baselines, LinkSample sample) {
     double[] utilizations =
-        IntStream.iterate(firstDirectedLink, link -> link < endDirectedLink, link -> link + step)
+        sample
+            .thinTo(MAX_SAMPLE_SIZE)
+            .listLinks()
+            .flatMap(link -> IntStream.of(2 * link, 2 * link + 1))
             .mapToDouble(baselines::getMeanUtilization)
             .sorted()
             .toArray();

@@ -57,8 +57,7 @@ public final class Incasts {
 
   /** Returns whether a surge of new flows fills {@code directedLink}. */
   public static boolean isFilledBySurge(int directedLink, LinkView view) {
-    return view.getUtilization(directedLink) >= FULL_UTILIZATION
-        && hasSurge(directedLink, view);
+    return view.getUtilization(directedLink) >= FULL_UTILIZATION && hasSurge(directedLink, view);
   }
 
   /**
@@ -68,12 +67,9 @@ public final class Incasts {
    */
   public static Map<Integer, Double> findFloodedLinks(LinkView view) {
     Map<Integer, Double> utilizations = new TreeMap<>();
-    IntStream.concat(
-            findSurges(view),
-            LinkScans.findBusyLinks(view.baselines(), FLOOD_UTILIZATION))
+    IntStream.concat(findSurges(view), LinkScans.findBusyLinks(view.baselines(), FLOOD_UTILIZATION))
         .filter(link -> isFlooded(link, view.getUtilization(link), view))
-        .forEach(
-            link -> utilizations.merge(link >> 1, view.getUtilization(link), Math::max));
+        .forEach(link -> utilizations.merge(link >> 1, view.getUtilization(link), Math::max));
     return utilizations;
   }
 

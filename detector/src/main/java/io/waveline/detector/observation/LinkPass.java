@@ -2,6 +2,7 @@ package io.waveline.detector.observation;
 
 import io.waveline.detector.partition.LinkRange;
 import io.waveline.window.checkpoint.Checkpoint;
+
 /** A computation over all links of one link partition, which runs in the evidence round. */
 public interface LinkPass {
   /** Returns the encoded reply to {@code request}. {@code view} has the rows of {@code links}. */

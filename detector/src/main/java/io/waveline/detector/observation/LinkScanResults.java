@@ -2,6 +2,7 @@ package io.waveline.detector.observation;
 
 import java.util.BitSet;
 import java.util.Map;
+
 /**
  * What the link partitions have found in their passes over all links. Inference reads it without
  * the rows of these links.

@@ -1,12 +1,12 @@
 package io.waveline.detector.observation;
 
-import java.util.stream.IntStream;
 import io.waveline.coverage.WindowCoverage;
 import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
+import java.util.stream.IntStream;
 
 /**
  * The rack switches that export nothing while their hosts may still send. That traffic can fill any
@@ -26,7 +26,7 @@ public record SilentRacks(boolean hasSenders, boolean hidesFabricLoad) {
     boolean hasSenders = false;
     long maintainedHostLinkCount = 0;
     for (int device : listSilentSwitches(context, coverage).toArray()) {
-boolean isMaintained = context.getMaintainedLinks().containsDevice(device);
+      boolean isMaintained = context.getMaintainedLinks().containsDevice(device);
       int[] hostLinks = topology.listLinks(device).filter(topology::isHostLink).toArray();
       if (hostLinks.length > 0
           && isReachable(device, context)

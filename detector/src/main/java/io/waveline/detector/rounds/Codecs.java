@@ -1,12 +1,12 @@
 package io.waveline.detector.rounds;
 
-import java.util.Arrays;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.LittleEndian;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.ShortBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /** Encodings of primitive arrays and bit sets for queries, summaries and the checkpoint. */

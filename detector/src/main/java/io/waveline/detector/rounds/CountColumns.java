@@ -2,6 +2,7 @@ package io.waveline.detector.rounds;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+
 /**
  * The lossless encoding of some rows of a column of counts, most of which are zero or small
  * integers. Each group of 32 slots is a mask of its nonzero rows and their values. A value is twice

@@ -1,14 +1,14 @@
 package io.waveline.detector.rounds;
 
-import io.waveline.detector.partition.PartitionLayout;
-import java.util.stream.Stream;
 import static io.waveline.detector.rounds.LinkRows.BLOCK_ROWS;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.scoring.GroupHistograms;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The summary of {@link Round#COUNT}.
@@ -87,9 +87,7 @@ public record CountSummary(
     return statistics;
   }
 
-  /**
-   * Reads the sum of the histograms, which leaves {@code readers} at the row sets.
-   */
+  /** Reads the sum of the histograms, which leaves {@code readers} at the row sets. */
   public static GroupHistograms readHistograms(List<BinaryReader> readers) {
     GroupHistograms histograms = new GroupHistograms();
     readers.forEach(histograms::addFrom);
@@ -127,7 +125,6 @@ public record CountSummary(
       }
     }
   }
-
 
   /** Writes the encoding of the sum of the summaries that {@code readers} read. */
   public static void merge(List<BinaryReader> readers, BinaryWriter writer) {

@@ -2,6 +2,7 @@ package io.waveline.detector.rounds;
 
 import java.util.Arrays;
 import java.util.BitSet;
+
 /**
  * The links whose rows the localizer has received, in the order of their arrival. Any other link
  * maps to an empty slot and is recorded as a miss, which invalidates the pass that has read it.

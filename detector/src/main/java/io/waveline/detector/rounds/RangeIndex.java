@@ -1,21 +1,22 @@
 package io.waveline.detector.rounds;
 
-import java.util.function.BiConsumer;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
-import java.util.function.Function;
 import io.waveline.detector.partition.IndexRange;
 import io.waveline.detector.partition.LinkRange;
+import io.waveline.fabric.Topology;
+import io.waveline.window.Parallelism;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import io.waveline.window.Parallelism;
-import java.util.stream.Stream;
-import io.waveline.fabric.Topology;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
 /**
- * The links of a pod, a partition or a topology, in consecutive slots in ascending order. Host links
- * therefore have the first slots. Immutable.
+ * The links of a pod, a partition or a topology, in consecutive slots in ascending order. Host
+ * links therefore have the first slots. Immutable.
  */
 public final class RangeIndex implements LinkIndex {
   private final IndexRange first;
@@ -140,11 +141,10 @@ public final class RangeIndex implements LinkIndex {
     forEachRun(reader, target::set);
   }
 
-
   public static BitSet readLinks(BinaryReader reader) {
     BitSet links = new BitSet();
-readLinks(reader, links);
-return links;
+    readLinks(reader, links);
+    return links;
   }
 
   /** Writes the entries of {@code valuesByLink} that are in this index, in ascending order. */

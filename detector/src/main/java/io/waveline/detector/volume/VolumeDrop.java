@@ -1,10 +1,10 @@
 package io.waveline.detector.volume;
 
-import io.waveline.detector.observation.LinkView;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.detector.baseline.LinkScans;
+import io.waveline.detector.observation.LinkView;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
@@ -64,12 +64,8 @@ public record VolumeDrop(
   private static final float UNMEASURED = -1;
 
   /** Returns the directed links of a partition that have lost most of their records. */
-public static IntStream findDroppedLinks(LinkView view) {
-    return LinkScans.findDrops(
-            view.baselines(),
-            view.counts(),
-            DROPPED_SHARE,
-            MIN_USUAL_COUNT / 2)
+  public static IntStream findDroppedLinks(LinkView view) {
+    return LinkScans.findDrops(view.baselines(), view.counts(), DROPPED_SHARE, MIN_USUAL_COUNT / 2)
         .filter(link -> hasDropped(link, view));
   }
 
@@ -265,8 +261,7 @@ public static IntStream findDroppedLinks(LinkView view) {
 
   /** {@code firstChannel} is 0 for the flows whose data crosses the link, and 2 for their ACKs. */
   private static float countRecords(int directedLink, int firstChannel, LinkView view) {
-    return view
-        .counts()
+    return view.counts()
         .getExposure(directedLink >> 1, firstChannel + (directedLink & 1), Severity.STALLED);
   }
 
@@ -282,9 +277,7 @@ public static IntStream findDroppedLinks(LinkView view) {
 
   private static double getMinUsualCount(int directedLink, LinkView view) {
     return MIN_USUAL_COUNT
-        * (view.getTopology().isHostLink(directedLink >> 1)
-            ? 1
-            : view.counts().getTraceStride());
+        * (view.getTopology().isHostLink(directedLink >> 1) ? 1 : view.counts().getTraceStride());
   }
 
   void writeTo(BinaryWriter writer) {

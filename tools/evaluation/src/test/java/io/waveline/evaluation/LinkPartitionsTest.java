@@ -1,44 +1,44 @@
 package io.waveline.evaluation;
 
-import io.waveline.detector.policy.AlarmPolicy;
-import io.waveline.window.AnalysisSettings;
-import java.util.ArrayList;
-import io.waveline.common.BinaryReader;
-import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
-import io.waveline.detector.step.CheckpointPartitioner;
-import io.waveline.detector.step.InProcessStep;
-import java.util.List;
-import io.waveline.detector.step.LocalPartitions;
-import io.waveline.detector.step.Localizer;
-import io.waveline.window.Maintenance;
-import java.util.Map;
-import io.waveline.window.Parallelism;
-import io.waveline.detector.partition.PartitionLayout;
-import io.waveline.detector.partition.PartitionMessages;
-import io.waveline.detector.step.PartitionedCheckpoint;
-import io.waveline.detector.rounds.RangeIndex;
-import io.waveline.detector.partition.RoundRequest;
-import io.waveline.fabric.forwarding.RoutingHistory;
-import io.waveline.fabric.Topology;
-import java.util.TreeMap;
-import io.waveline.window.WindowContext;
-import io.waveline.window.WindowMaintenance;
-import io.waveline.detector.step.WindowResult;
-import io.waveline.detector.step.WindowWorker;
-import io.waveline.common.Windows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
 import io.waveline.detector.offline.FeedAnalysis;
+import io.waveline.detector.partition.PartitionLayout;
+import io.waveline.detector.partition.PartitionMessages;
+import io.waveline.detector.partition.RoundRequest;
 import io.waveline.detector.partition.Stage;
+import io.waveline.detector.policy.AlarmPolicy;
+import io.waveline.detector.rounds.RangeIndex;
+import io.waveline.detector.step.CheckpointPartitioner;
+import io.waveline.detector.step.InProcessStep;
+import io.waveline.detector.step.LocalPartitions;
+import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.PartitionedCheckpoint;
+import io.waveline.detector.step.WindowResult;
+import io.waveline.detector.step.WindowWorker;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.admission.MessageFeed;
 import io.waveline.simulator.SimulatedRouteFeed;
 import io.waveline.simulator.Simulation;
 import io.waveline.simulator.scenario.ScenarioLoader;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.Maintenance;
+import io.waveline.window.Parallelism;
+import io.waveline.window.WindowContext;
+import io.waveline.window.WindowMaintenance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,7 +62,9 @@ class LinkPartitionsTest {
         - {type: drain, start_s: 90, duration_s: 40, target: {tier: spine}}
       """;
 
-  /** The first host is missing from the inventory between these windows, which renumbers all links. */
+  /**
+   * The first host is missing from the inventory between these windows, which renumbers all links.
+   */
   private static final int REMOVAL_WINDOW = 22;
 
   private static final int RETURN_WINDOW = 26;
