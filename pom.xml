@@ -18,6 +18,7 @@
     <module>connectors</module>
     <module>window</module>
     <module>coverage</module>
+    <module>drain</module>
     <module>detector</module>
     <module>consensus</module>
     <module>storage</module>

@@ -18,6 +18,11 @@
   <dependencies>
     <dependency>
       <groupId>io.waveline</groupId>
+      <artifactId>waveline-drain</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.waveline</groupId>
       <artifactId>waveline-coverage</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -3,6 +3,7 @@ package io.waveline.detector;
 import static io.waveline.detector.TestFabric.HEALTHY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.drain.DrainSafety;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.window.verdict.ExporterReport;
 import io.waveline.window.verdict.LinkExplanation;

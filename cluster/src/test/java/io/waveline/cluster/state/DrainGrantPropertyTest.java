@@ -420,7 +420,6 @@ final class DrainGrantPropertyTest {
 
   /** The blackhole is one of a bundle's two members, and is never shut down. */
   @Test
-  @ExpectedFailure(bug = "cables-3", message = "but was: GRANTED")
   void noGrantLeavesABundleOnlyAMaintainedBlackholeUnderPacketSampling() {
     fabric = new RandomFabric(createRandom(4), 0.1);
     run = new DrainRun(fabric, createRandom(-4), SamplingMode.PACKET);

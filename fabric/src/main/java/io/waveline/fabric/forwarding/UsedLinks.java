@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,8 +100,9 @@ final class UsedLinks {
   }
 
   /** Returns the bounds of the parts of {@code ranges} that each timeline of {@code table} has. */
-  private Map<GroupTimeline, IntArrayList> groupByTimeline(DeviceTable table, ClassRanges ranges) {
-    Map<GroupTimeline, IntArrayList> boundsByTimeline = new IdentityHashMap<>(2);
+  private IdentityHashMap<GroupTimeline, IntArrayList> groupByTimeline(
+      DeviceTable table, ClassRanges ranges) {
+    IdentityHashMap<GroupTimeline, IntArrayList> boundsByTimeline = new IdentityHashMap<>(2);
     int[] starts = table.runStarts;
     for (int index = 0; index < ranges.bounds.length; index += 2) {
       int start = ranges.bounds[index];

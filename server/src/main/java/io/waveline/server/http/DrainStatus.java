@@ -1,7 +1,7 @@
 package io.waveline.server.http;
 
 import io.waveline.cluster.state.DrainReservations;
-import io.waveline.detector.DrainSafety;
+import io.waveline.drain.DrainSafety;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.window.verdict.LinkExplanation;

@@ -46,7 +46,10 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
-            "io.waveline.window..", "io.waveline.coverage..", "io.waveline.detector..")
+            "io.waveline.window..",
+            "io.waveline.coverage..",
+            "io.waveline.drain..",
+            "io.waveline.detector..")
         .check(CLASSES);
   }
 
@@ -57,6 +60,7 @@ class ArchitectureTest {
         .resideInAnyPackage(
             "io.waveline.window..",
             "io.waveline.coverage..",
+            "io.waveline.drain..",
             "io.waveline.detector..",
             "io.waveline.consensus..",
             "io.waveline.storage..",
@@ -81,6 +85,7 @@ class ArchitectureTest {
         .resideInAnyPackage(
             "io.waveline.window..",
             "io.waveline.coverage..",
+            "io.waveline.drain..",
             "io.waveline.detector..",
             "io.waveline.fabric..")
         .should()

@@ -111,8 +111,17 @@ public record DrainObservation(
     NOT_IN_INVENTORY
   }
 
-  /** {@code isLoadKnown} is false if the window lacks records or routes that the decision needs. */
-  public record Safety(boolean isSafe, String reason, boolean isLoadKnown) {
+  /**
+   * @param isLoadKnown false if the window lacks records or routes that the decision needs
+   * @param isAwaitingExport true if the drain is safe at the loads that are known so far, but an
+   *     exporter has not been observed for its export period. Absent before analysis version 16
+   */
+  public record Safety(
+      boolean isSafe, String reason, boolean isLoadKnown, @Nullable Boolean isAwaitingExport) {
+    public Safety(boolean isSafe, String reason, boolean isLoadKnown) {
+      this(isSafe, reason, isLoadKnown, null);
+    }
+
     public Safety(boolean isSafe, String reason) {
       this(isSafe, reason, true);
     }

@@ -1,4 +1,4 @@
-package io.waveline.detector;
+package io.waveline.detector.drains;
 
 import io.waveline.common.Windows;
 import io.waveline.detector.baseline.LinkBaselines;
@@ -8,6 +8,8 @@ import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.Statistic;
 import io.waveline.detector.rounds.UnexportedLoad;
 import io.waveline.detector.scoring.FabricLayout;
+import io.waveline.detector.scoring.LinkSpeeds;
+import io.waveline.drain.FabricLoads;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
@@ -19,7 +21,7 @@ import java.util.stream.IntStream;
  * The whole load of the links: that of the traced records, and the {@link PathlessLoad} of outside
  * addresses, of flows that could not be traced, and of recent traffic that the links' means lack.
  */
-final class DrainLoads {
+public final class DrainLoads implements FabricLoads {
   /** Any host can send over any link, so the traffic of all but this share must be exported. */
   private static final double MAX_UNSEEN_HOST_SHARE = 0.05;
 
@@ -47,16 +49,19 @@ final class DrainLoads {
 
   private final boolean isFabricExported;
   private final BitSet outsideHosts;
+  private final BitSet congestedLinks;
   private final BitSet impairedLinks = new BitSet();
 
   /** Adds the window to {@code recentLoads}. {@code impairedLinks} have an alarm or an advisory. */
-  DrainLoads(
+  public DrainLoads(
       Observation observation,
       CounterMap statistics,
       OutsideLoad outside,
       RecentLoads recentLoads,
       IntStream impairedLinks,
-      boolean isComplete) {
+      BitSet congestedLinks) {
+    boolean isComplete = observation.coverage().isComplete();
+    this.congestedLinks = congestedLinks;
     this.recentLoads = recentLoads;
     impairedLinks.forEach(this.impairedLinks::set);
     this.observation = observation;
@@ -186,7 +191,23 @@ final class DrainLoads {
         : 0;
   }
 
-  double getLatestUtilization(int directedLink) {
+  @Override
+  public double getSpeedGbps(int link) {
+    return LinkSpeeds.getSpeedGbps(topology, link);
+  }
+
+  @Override
+  public boolean isCongested(int link) {
+    return congestedLinks.get(link);
+  }
+
+  @Override
+  public boolean isAwaitingExport(int link) {
+    return false;
+  }
+
+  @Override
+  public double getLatestUtilization(int directedLink) {
     double outsideBytes =
         getOutsideBytes(directedLink)
             / topology.getPortCount(topology.getSourceDevice(directedLink & ~1));
@@ -194,7 +215,8 @@ final class DrainLoads {
         directedLink, getTracedBytes(directedLink) + outsideBytes, latestPathlessLoad);
   }
 
-  double getUsualUtilization(int directedLink) {
+  @Override
+  public double getBaselineUtilization(int directedLink) {
     double bytes = getUsualBytes(directedLink);
     if (topology.isMultihomedLink(directedLink >> 1)) {
       int host = topology.getSourceDevice(directedLink & ~1);
@@ -247,7 +269,8 @@ final class DrainLoads {
         .reduce(0, Double::sum);
   }
 
-  boolean isKnown(int link) {
+  @Override
+  public boolean isKnown(int link) {
     return isFabricExported
         && recentLoads.isKnown()
         && !(impairedLinks.get(link) && recentLoads.isAddedDuringFault(topology, link))

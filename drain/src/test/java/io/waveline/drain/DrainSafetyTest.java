@@ -1,4 +1,4 @@
-package io.waveline.detector;
+package io.waveline.drain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +18,7 @@ import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.WindowContext;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -55,12 +56,12 @@ class DrainSafetyTest {
     RoutingView routing = createLeafSpine(spineCount);
     Topology topology = routing.getTopology();
 
-    DrainSafety.Advice advice =
+    Advice advice =
         assessDrain(
             routing,
             topology.findLink(link),
             other -> topology.getLinkId(other).equals(impairedLink),
-            new LinkLoads.Measurements(_ -> latest, _ -> baseline, _ -> false, _ -> true));
+            new TestLoads(topology, _ -> latest, _ -> baseline, _ -> false, _ -> true));
 
     assertThat(advice.reason()).contains(expectedReason);
     assertThat(advice.isSafe()).isEqualTo(expectedSafe);
@@ -77,12 +78,12 @@ class DrainSafetyTest {
         .forEach(id -> routes.setLinkState(topology.findLink(id), false));
     history.apply(RouteBatch.of(routes.deriveUpdates(9_000), 9_000));
 
-    DrainSafety.Advice advice =
+    Advice advice =
         assessDrain(
             history.getView(topology, 0, 5_000),
             topology.findLink("r0-s0"),
             _ -> false,
-            new LinkLoads.Measurements(_ -> 0, _ -> 0, _ -> false, _ -> true));
+            new TestLoads(topology, _ -> 0, _ -> 0, _ -> false, _ -> true));
 
     assertThat(advice.isSafe()).isFalse();
     assertThat(advice.reason()).contains("near it are unknown");
@@ -92,12 +93,12 @@ class DrainSafetyTest {
   void refusesWhileTheLoadIsUnknown() {
     RoutingView routing = createLeafSpine(4);
 
-    DrainSafety.Advice advice =
+    Advice advice =
         assessDrain(
             routing,
             routing.getTopology().findLink("r0-s0"),
             _ -> false,
-            new LinkLoads.Measurements(_ -> 0, _ -> 0, _ -> false, _ -> false));
+            new TestLoads(routing.getTopology(), _ -> 0, _ -> 0, _ -> false, _ -> false));
 
     assertThat(advice.reason()).startsWith("Its load is not known");
     assertThat(advice.isSafe()).isFalse();
@@ -107,13 +108,17 @@ class DrainSafetyTest {
   void movesDownwardTrafficToTheOtherDownlinksOfTheRack() {
     RoutingView routing = createLeafSpine(4);
 
-    DrainSafety.Advice advice =
+    Advice advice =
         assessDrain(
             routing,
             routing.getTopology().findLink("r0-s0"),
             _ -> false,
-            new LinkLoads.Measurements(
-                _ -> 0, directedLink -> 0.75 * (directedLink & 1), _ -> false, _ -> true));
+            new TestLoads(
+                routing.getTopology(),
+                _ -> 0,
+                directedLink -> 0.75 * (directedLink & 1),
+                _ -> false,
+                _ -> true));
 
     assertThat(advice.reason()).contains("about 100% load");
     assertThat(advice.isSafe()).isFalse();
@@ -125,9 +130,13 @@ class DrainSafetyTest {
       String congestedLink, boolean expectedSafe) {
     RoutingView routing = createLeafSpine(4);
     Topology topology = routing.getTopology();
-    LinkLoads.Measurements loads =
-        new LinkLoads.Measurements(
-            _ -> 0.1, _ -> 0.1, link -> link == topology.findLink(congestedLink), _ -> true);
+    TestLoads loads =
+        new TestLoads(
+            topology,
+            _ -> 0.1,
+            _ -> 0.1,
+            link -> link == topology.findLink(congestedLink),
+            _ -> true);
 
     assertThat(assessDrain(routing, topology.findLink("r0-s0"), _ -> false, loads).isSafe())
         .isEqualTo(expectedSafe);
@@ -142,12 +151,12 @@ class DrainSafetyTest {
     int link = topology.findLink("r0-s0");
     assertThat(routing.isRouted(2 * link)).isFalse();
 
-    DrainSafety.Advice advice =
+    Advice advice =
         assessDrain(
             routing,
             link,
             _ -> false,
-            new LinkLoads.Measurements(_ -> 0.3, _ -> 0, _ -> false, _ -> true));
+            new TestLoads(topology, _ -> 0.3, _ -> 0, _ -> false, _ -> true));
 
     assertThat(advice.reason()).startsWith("r0 would keep 3 healthy links");
     assertThat(advice.isSafe()).isTrue();
@@ -162,7 +171,7 @@ class DrainSafetyTest {
       double upperUtilization, boolean expectedSafe, String expectedReason) {
     Topology topology = buildThreeTiers(1);
 
-    DrainSafety.Advice advice =
+    Advice advice =
         assessDrain(
             createRouting(topology),
             topology.findLink("r0-s0"),
@@ -190,7 +199,7 @@ class DrainSafetyTest {
             new RouteUpdate(1, "s0", Prefix.parse(prefix), new int[] {50}));
 
     assertThat(new DrainSafety(routing, topology.findLink("exit"), _ -> false).assessRoutes())
-        .map(DrainSafety.Advice::isSafe)
+        .map(Advice::isSafe)
         .contains(expectedSafe);
   }
 
@@ -211,7 +220,7 @@ class DrainSafetyTest {
                     routing,
                     topology.findLink(linkId),
                     _ -> false,
-                    new LinkLoads.Measurements(_ -> 0.1, _ -> 0, _ -> false, _ -> true))
+                    new TestLoads(topology, _ -> 0.1, _ -> 0, _ -> false, _ -> true))
                 .isSafe())
         .isEqualTo(expectedSafe);
   }
@@ -232,8 +241,9 @@ class DrainSafetyTest {
       builder.addLink(new Link("r1-s" + spine, "r1", spine, "s" + spine, 1, 40));
     }
     Topology topology = builder.build();
-    LinkLoads.Measurements loads =
-        new LinkLoads.Measurements(
+    TestLoads loads =
+        new TestLoads(
+            topology,
             directedLink -> 30 / topology.getSpeedGbps(directedLink >> 1),
             _ -> 0,
             _ -> false,
@@ -264,7 +274,7 @@ class DrainSafetyTest {
                       routing,
                       topology.findLink("r0-s0"),
                       _ -> false,
-                      new LinkLoads.Measurements(utilization, _ -> 0, _ -> false, _ -> true))
+                      new TestLoads(topology, utilization, _ -> 0, _ -> false, _ -> true))
                   .isSafe())
           .isEqualTo(expectedSafe);
     }
@@ -276,14 +286,14 @@ class DrainSafetyTest {
   void addsTheTrafficOfAGrantedDrainThatIsNotYetExecuted(
       double upperUtilization, boolean expectedSafe) {
     Topology topology = buildThreeTiers(1);
-    ReservedLinks reservedLinks =
-        createReservedLinks(
+    DrainAssessor assessor =
+        createAssessor(
             createRouting(topology), _ -> false, createLoads(topology, upperUtilization));
-    assertThat(reservedLinks.assessDrain(topology.findLink("r0-s0")).isSafe()).isTrue();
+    assertThat(assessor.assessDrain(topology.findLink("r0-s0")).isSafe()).isTrue();
 
-    reservedLinks.reserveLink(topology.findLink("r1-s0"));
+    assessor = reserveLinks(assessor, topology, "r1-s0");
 
-    DrainSafety.Advice advice = reservedLinks.assessDrain(topology.findLink("r0-s0"));
+    Advice advice = assessor.assessDrain(topology.findLink("r0-s0"));
     assertThat(advice.isSafe()).as(advice.reason()).isEqualTo(expectedSafe);
   }
 
@@ -291,13 +301,13 @@ class DrainSafetyTest {
   @CsvSource({"r0-s0, core1-0", "core1-0, r0-s0"})
   void refusesDrainsOfTwoTiersThatAreOnlySafeAlone(String grantedLink, String link) {
     Topology topology = buildThreeTiers(3);
-    ReservedLinks reservedLinks =
-        createReservedLinks(createRouting(topology), _ -> false, createLoads(topology, 0.52));
-    assertThat(reservedLinks.assessDrain(topology.findLink(link)).isSafe()).isTrue();
+    DrainAssessor assessor =
+        createAssessor(createRouting(topology), _ -> false, createLoads(topology, 0.52));
+    assertThat(assessor.assessDrain(topology.findLink(link)).isSafe()).isTrue();
 
-    reservedLinks.reserveLink(topology.findLink(grantedLink));
+    assessor = reserveLinks(assessor, topology, grantedLink);
 
-    DrainSafety.Advice advice = reservedLinks.assessDrain(topology.findLink(link));
+    Advice advice = assessor.assessDrain(topology.findLink(link));
     assertThat(advice.reason()).contains("83% load", "The open drains are counted.");
     assertThat(advice.isSafe()).isFalse();
   }
@@ -312,9 +322,7 @@ class DrainSafetyTest {
             new RouteUpdate(1, "s0", Prefix.parse("10.0.1.1/32"), new int[] {1}));
 
     assertThat(new DrainSafety(routing, topology.findLink("r0-s0"), _ -> false).assessRoutes())
-        .contains(
-            new DrainSafety.Advice(
-                false, "No route of r0 is known, so the link may have traffic."));
+        .contains(new Advice(false, "No route of r0 is known, so the link may have traffic."));
   }
 
   /** One of the three uplinks of s1 gains 50% through the impairment of another, and then 5%. */
@@ -323,7 +331,7 @@ class DrainSafetyTest {
   void countsNoImpairedLinkAsCapacityInTheTierAbove(String impairedLink, boolean expectedSafe) {
     Topology topology = buildThreeTiers(3);
 
-    DrainSafety.Advice advice =
+    Advice advice =
         assessDrain(
             createRouting(topology),
             topology.findLink("r0-s0"),
@@ -349,12 +357,12 @@ class DrainSafetyTest {
     }
     Topology topology = builder.build();
 
-    DrainSafety.Advice advice =
+    Advice advice =
         assessDrain(
             createRouting(topology),
             topology.findLink("r0-s0"),
             _ -> false,
-            createSteadyLoads(link -> 28 / topology.getSpeedGbps(link >> 1)));
+            createSteadyLoads(topology, link -> 28 / topology.getSpeedGbps(link >> 1)));
 
     assertThat(advice.isSafe()).as(advice.reason()).isEqualTo(expectedSafe);
   }
@@ -377,12 +385,13 @@ class DrainSafetyTest {
     }
     Topology topology = builder.build();
 
-    DrainSafety.Advice advice =
+    Advice advice =
         assessDrain(
             createRouting(topology),
             topology.findLink("r0-s0"),
             _ -> false,
             createSteadyLoads(
+                topology,
                 link -> topology.getLinkId(link >> 1).startsWith("r1-") ? busyUtilization : 0.52));
 
     assertThat(advice.isSafe()).as(advice.reason()).isEqualTo(expectedSafe);
@@ -409,63 +418,63 @@ class DrainSafetyTest {
       }
     }
     Topology topology = builder.build();
-    ReservedLinks reservedLinks =
-        createReservedLinks(
-            createRouting(topology), _ -> false, createSteadyLoads(_ -> utilization));
-    reservedLinks.reserveLink(topology.findLink("r0-s0-0"));
-    reservedLinks.reserveLink(topology.findLink("r0-s0-1"));
+    DrainAssessor assessor =
+        createAssessor(
+            createRouting(topology), _ -> false, createSteadyLoads(topology, _ -> utilization));
+    assessor = reserveLinks(assessor, topology, "r0-s0-0", "r0-s0-1");
 
-    DrainSafety.Advice advice = reservedLinks.assessDrain(topology.findLink("r0-s1-0"));
+    Advice advice = assessor.assessDrain(topology.findLink("r0-s1-0"));
 
     assertThat(advice.isSafe()).as(advice.reason()).isEqualTo(expectedSafe);
   }
 
-  private static LinkLoads.Measurements createSteadyLoads(IntToDoubleFunction utilization) {
-    return new LinkLoads.Measurements(utilization, utilization, _ -> false, _ -> true);
+  private static TestLoads createSteadyLoads(Topology topology, IntToDoubleFunction utilization) {
+    return new TestLoads(topology, utilization, utilization, _ -> false, _ -> true);
   }
 
-  private static DrainSafety.Advice assessDrain(
-      RoutingView routing, int link, IntPredicate isImpaired, LinkLoads.Measurements loads) {
-    return createReservedLinks(routing, isImpaired, loads).assessDrain(link);
+  private static Advice assessDrain(
+      RoutingView routing, int link, IntPredicate isImpaired, TestLoads loads) {
+    return createAssessor(routing, isImpaired, loads).assessDrain(link);
   }
 
   @Test
   void refusesTheLastHealthyMemberBesideAGrantedAndAnImpairedOne() {
     Topology topology = buildBundlesOfThree();
-    ReservedLinks reservedLinks =
-        createReservedLinks(
+    DrainAssessor assessor =
+        createAssessor(
             createRouting(topology),
             link -> link == topology.findLink("r0-s0-0"),
-            createSteadyLoads(_ -> 0.05));
+            createSteadyLoads(topology, _ -> 0.05));
 
-    reservedLinks.reserveLink(topology.findLink("r0-s0-1"));
+    assessor = reserveLinks(assessor, topology, "r0-s0-1");
 
-    assertThat(reservedLinks.assessDrain(topology.findLink("r0-s0-2")).reason())
+    assertThat(assessor.assessDrain(topology.findLink("r0-s0-2")).reason())
         .contains("its impaired sibling r0-s0-0");
   }
 
-  /** The impaired member has no records, so it counts as down. */
+  /** The first member is in maintenance, so it may be a blackhole unless its port is down. */
   @ParameterizedTest
-  @CsvSource({"true, false", "false, true"})
-  void refusesTheLastHealthyMemberWhileTheHarmOfItsSiblingIsUnknown(
-      boolean isHarmUnknown, boolean isSafe) {
+  @CsvSource({"true, false, false", "false, false, false", "true, true, true", "false, true, true"})
+  void refusesTheLastHealthyMemberBesideAnUnobservedOne(
+      boolean isImpaired, boolean isPortDown, boolean isSafe) {
     Topology topology = buildBundlesOfThree();
-    IntPredicate isImpaired = link -> link == topology.findLink("r0-s0-0");
-    ReservedLinks reservedLinks =
-        new ReservedLinks(
+    BitSet unobservedLinks = new BitSet();
+    unobservedLinks.set(topology.findLink("r0-s0-0"));
+    DrainAssessor assessor =
+        new DrainAssessor(
             createRouting(topology),
-            createSteadyLoads(_ -> 0.05),
-            new ReservedLinks.LinkStates(
-                isImpaired,
-                isImpaired,
-                isImpaired,
-                isImpaired.and(_ -> isHarmUnknown),
-                _ -> CableUse.Proof.CABLE));
-    assertThat(reservedLinks.assessDrain(topology.findLink("r0-s0-1")).isSafe()).isTrue();
+            createSteadyLoads(topology, _ -> 0.05),
+            new LinkStates(
+                isImpaired ? unobservedLinks : new BitSet(),
+                unobservedLinks,
+                link -> isPortDown && unobservedLinks.get(link),
+                _ -> LinkStates.Proof.CABLE),
+            new OperationBudget(Long.MAX_VALUE));
+    assertThat(assessor.assessDrain(topology.findLink("r0-s0-1")).isSafe()).isTrue();
 
-    reservedLinks.reserveLink(topology.findLink("r0-s0-1"));
+    assessor = reserveLinks(assessor, topology, "r0-s0-1");
 
-    assertThat(reservedLinks.assessDrain(topology.findLink("r0-s0-2")).isSafe()).isEqualTo(isSafe);
+    assertThat(assessor.assessDrain(topology.findLink("r0-s0-2")).isSafe()).isEqualTo(isSafe);
   }
 
   private static Topology buildBundlesOfThree() {
@@ -488,13 +497,26 @@ class DrainSafetyTest {
     return builder.build();
   }
 
-  private static ReservedLinks createReservedLinks(
-      RoutingView routing, IntPredicate isImpaired, LinkLoads.Measurements loads) {
-    return new ReservedLinks(
+  private static DrainAssessor createAssessor(
+      RoutingView routing, IntPredicate isImpaired, TestLoads loads) {
+    BitSet impairedLinks = new BitSet();
+    IntStream.range(0, routing.getTopology().getLinkCount())
+        .filter(isImpaired)
+        .forEach(impairedLinks::set);
+    return new DrainAssessor(
         routing,
         loads,
-        new ReservedLinks.LinkStates(
-            _ -> false, isImpaired, isImpaired, _ -> false, _ -> CableUse.Proof.CABLE));
+        new LinkStates(impairedLinks, new BitSet(), _ -> false, _ -> LinkStates.Proof.CABLE),
+        new OperationBudget(Long.MAX_VALUE));
+  }
+
+  private static DrainAssessor reserveLinks(
+      DrainAssessor assessor, Topology topology, String... linkIds) {
+    Reservations reservations = Reservations.createEmpty();
+    for (String id : linkIds) {
+      reservations = reservations.addDrainedLink(topology.findLink(id));
+    }
+    return assessor.withReservations(reservations);
   }
 
   private static Topology buildThreeTiers(int coreLinkCount) {
@@ -521,8 +543,9 @@ class DrainSafetyTest {
     return builder.build();
   }
 
-  private static LinkLoads.Measurements createLoads(Topology topology, double upperUtilization) {
-    return new LinkLoads.Measurements(
+  private static TestLoads createLoads(Topology topology, double upperUtilization) {
+    return new TestLoads(
+        topology,
         directedLink ->
             topology.getLinkId(directedLink >> 1).startsWith("core") ? upperUtilization : 0.3,
         _ -> 0,

@@ -1,9 +1,8 @@
-package io.waveline.detector;
+package io.waveline.drain;
 
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -12,36 +11,10 @@ import java.util.stream.Stream;
 
 /**
  * The part of a drain's assessment that needs only routes: they must be known, and the link's ECMP
- * groups must keep two working members, or a host one cable. {@link ReservedLinks} adds the rest.
+ * groups must keep two working members, or a host one cable. {@link DrainAssessor} adds the rest.
  */
 public final class DrainSafety {
   private static final int MIN_REMAINING_LINK_COUNT = 2;
-
-  /**
-   * {@code reason} is one sentence. {@code isConclusive} is false if the drain is unsafe for lack
-   * of a proof that the next window may give.
-   */
-  public record Advice(boolean isSafe, String reason, boolean isConclusive) {
-    public Advice(boolean isSafe, String reason) {
-      this(isSafe, reason, true);
-    }
-
-    /** Adds to a refusal for {@code link} that it counts other links than a verdict does. */
-    public Advice mentionReservations(int link, BitSet scheduledLinks, BitSet reservedLinks) {
-      return mentionLinks(link, scheduledLinks, " Scheduled maintenance is counted.")
-          .mentionLinks(link, reservedLinks, " The open drains are counted.");
-    }
-
-    private Advice mentionLinks(int link, BitSet links, String sentence) {
-      return isSafe || links.stream().allMatch(other -> other == link)
-          ? this
-          : new Advice(false, reason + sentence, isConclusive);
-    }
-
-    static Advice createInconclusive(String reason) {
-      return new Advice(false, reason, false);
-    }
-  }
 
   private final RoutingView routing;
   private final Topology topology;
@@ -54,6 +27,19 @@ public final class DrainSafety {
     this.link = link;
     this.isImpaired = isImpaired;
     topology = routing.getTopology();
+  }
+
+  /** Returns the work of reading the neighbors and the tables of the ends of {@code link}. */
+  static long estimateOperationCount(RoutingView routing, int link) {
+    Topology topology = routing.getTopology();
+    return IntStream.of(2 * link, 2 * link + 1)
+        .map(topology::getSourceDevice)
+        .filter(device -> !topology.isHost(device))
+        .mapToLong(
+            device ->
+                topology.getPortCount(device)
+                    + routing.getForwarding().tables()[device].runStarts.length)
+        .sum();
   }
 
   /** Returns the advice that holds at any load, or nothing if the load decides. */

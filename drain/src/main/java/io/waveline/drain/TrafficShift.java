@@ -1,15 +1,20 @@
-package io.waveline.detector;
+package io.waveline.drain;
 
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleSortedMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -44,8 +49,11 @@ final class TrafficShift {
 
   // The Gbit/s that directed links gain.
   final Int2DoubleMap replacementGains = new Int2DoubleLinkedOpenHashMap();
-  final Int2DoubleMap upperGains = new Int2DoubleLinkedOpenHashMap();
+  final Int2DoubleLinkedOpenHashMap upperGains = new Int2DoubleLinkedOpenHashMap();
   final Int2DoubleMap farGains = new Int2DoubleLinkedOpenHashMap();
+
+  /** The {@link #getForkKey} of the links among which a switch has divided some of the traffic. */
+  final IntList forkKeys = new IntArrayList();
 
   private final Fabric fabric;
   private final Topology topology;
@@ -60,6 +68,9 @@ final class TrafficShift {
 
   /** The same for the removed link's device and the switches that the ascent has reached. */
   private final Int2DoubleMap nearChanges = new Int2DoubleLinkedOpenHashMap();
+
+  /** The results of {@link #boundSwitchGainGbps}. */
+  private final Int2DoubleMap boundsBySwitch = new Int2DoubleOpenHashMap(0);
 
   /** The moved traffic relative to that of the replacements. */
   private double growth;
@@ -127,7 +138,34 @@ final class TrafficShift {
     return shifts;
   }
 
+  /** Returns the gains of all {@code shifts}, by directed link. */
+  static Int2DoubleMap sumAllGains(List<TrafficShift> shifts) {
+    return sumGains(
+        shifts, shift -> List.of(shift.replacementGains, shift.upperGains, shift.farGains));
+  }
+
+  static Int2DoubleMap sumGains(
+      List<TrafficShift> shifts, Function<TrafficShift, List<Int2DoubleMap>> selector) {
+    List<Int2DoubleMap> parts = shifts.stream().map(selector).flatMap(List::stream).toList();
+    Int2DoubleLinkedOpenHashMap sums =
+        new Int2DoubleLinkedOpenHashMap(parts.stream().mapToInt(Int2DoubleMap::size).sum());
+    for (Int2DoubleMap part : parts) {
+      Int2DoubleMaps.fastForEach(part, gain -> sums.addTo(gain.getIntKey(), gain.getDoubleValue()));
+    }
+    return sums;
+  }
+
+  /** Identifies the links from the source of {@code directedLink} to the tier of its target. */
+  static int getForkKey(Topology topology, int directedLink) {
+    int device = topology.getSourceDevice(directedLink);
+    return 3 * device
+        + topology.getTier(topology.getTargetDevice(directedLink))
+        - topology.getTier(device);
+  }
+
   private static List<int[]> listReplaceableGroups(Fabric fabric, int directedLink) {
+    fabric.loads.budget.spendOperations(
+        DrainSafety.estimateOperationCount(fabric.routing, directedLink >> 1));
     Topology topology = fabric.routing.getTopology();
     boolean isDownward =
         topology.getTier(topology.getTargetDevice(directedLink))
@@ -251,12 +289,16 @@ final class TrafficShift {
       double changeGbps = pendingChanges.removeFirstDouble();
       nearChanges.mergeDouble(device, changeGbps, Double::sum);
       for (int tierStep = 0; tierStep < 2 && changeGbps != 0; tierStep++) {
-        divideChange(device, tierStep, changeGbps)
-            .forEach(
-                (Integer link, Double gbps) -> {
-                  addChange(link, gbps);
-                  upperGains.mergeDouble(link, Math.max(0, gbps), Double::sum);
-                });
+        divideChange(
+            device,
+            tierStep,
+            changeGbps,
+            (link, gbps) -> {
+              addChange(link, gbps);
+              if (gbps > 0) {
+                upperGains.addTo(link, gbps);
+              }
+            });
       }
     }
   }
@@ -272,43 +314,73 @@ final class TrafficShift {
     while (!changes.isEmpty()) {
       int device = changes.firstIntKey();
       double changeGbps = changes.remove(device);
-      if (topology.getTier(device) > 1 && Math.abs(changeGbps) > minGbps) {
-        divideChange(device, -1, changeGbps)
-            .forEach(
-                (Integer link, Double gbps) -> {
-                  int lowerSwitch = topology.getTargetDevice(link ^ direction);
-                  if (topology.getTier(lowerSwitch) > 1) {
-                    changes.mergeDouble(lowerSwitch, gbps, Double::sum);
-                  }
-                  if (gbps > minGbps) {
-                    farGains.put((int) link, (double) gbps);
-                  }
-                });
+      if (topology.getTier(device) > 1
+          && Math.abs(changeGbps) > minGbps
+          && (topology.getTier(device) > 2 || mayLoadOneRack(device, changeGbps))) {
+        divideChange(
+            device,
+            -1,
+            changeGbps,
+            (link, gbps) -> {
+              int lowerSwitch = topology.getTargetDevice(link ^ direction);
+              if (topology.getTier(lowerSwitch) > 1) {
+                changes.mergeDouble(lowerSwitch, gbps, Double::sum);
+              }
+              if (gbps > minGbps) {
+                farGains.put(link, gbps);
+              }
+            });
       }
     }
   }
 
+  /** Spares a pass over a pod's racks. The factor allows for the traffic that other links move. */
+  private boolean mayLoadOneRack(int device, double changeGbps) {
+    return changeGbps > 0
+        && 2 * changeGbps * fabric.loads.findMaxDownlinkShare(device, direction)
+            > MIN_FAR_SHARE * movedGbps;
+  }
+
+  private interface ChangeConsumer {
+    void acceptChange(int directedLink, double gbps);
+  }
+
   /** Divides the change of {@code device} among its links to one tier, like their present load. */
-  private Int2DoubleMap divideChange(int device, int tierStep, double changeGbps) {
-    int[] links =
-        Arrays.stream(fabric.loads.listLinks(device, tierStep))
-            .filter(
-                link -> tierStep > 0 || !nearChanges.containsKey(topology.getTargetDevice(link)))
-            .map(link -> link ^ direction)
-            .filter(link -> fabric.routing.isRouted(link) && fabric.isCarrying.test(link >> 1))
-            .toArray();
-    double[] ratesGbps = Arrays.stream(links).mapToDouble(fabric.loadGbps).toArray();
-    double totalGbps = Arrays.stream(ratesGbps).reduce(0, Double::sum);
-    boolean isUnbounded = Double.isInfinite(growth) && tierStep > 0 && changeGbps > 0;
-    double gbps =
-        isUnbounded ? changeGbps : Math.clamp(changeGbps, -totalGbps, getGrowth() * totalGbps);
-    double[] evenShares = fabric.loads.computeEvenShares(links);
-    Int2DoubleMap changes = new Int2DoubleLinkedOpenHashMap();
-    for (int index = 0; gbps != 0 && index < links.length; index++) {
-      changes.put(
-          links[index], gbps * (isUnbounded ? evenShares[index] : ratesGbps[index] / totalGbps));
+  private void divideChange(int device, int tierStep, double changeGbps, ChangeConsumer consumer) {
+    int[] allLinks = fabric.loads.listLinks(device, tierStep);
+    if (allLinks.length == 0) {
+      return;
     }
-    return changes;
+    if (changeGbps > 0) {
+      forkKeys.add(getForkKey(topology, allLinks[0]));
+    }
+    int[] links =
+        fabric.loads.listLinks(
+            device,
+            tierStep,
+            direction,
+            link ->
+                (tierStep > 0
+                        || !nearChanges.containsKey(topology.getTargetDevice(link ^ direction)))
+                    && fabric.routing.isRouted(link)
+                    && fabric.isCarrying.test(link >> 1));
+    if (Double.isInfinite(growth) && tierStep > 0 && changeGbps > 0) {
+      double[] evenShares = fabric.loads.computeEvenShares(links);
+      for (int index = 0; index < links.length; index++) {
+        consumer.acceptChange(links[index], changeGbps * evenShares[index]);
+      }
+      return;
+    }
+    double[] ratesGbps = new double[links.length];
+    double totalGbps = 0;
+    for (int index = 0; index < links.length; index++) {
+      ratesGbps[index] = fabric.loadGbps.applyAsDouble(links[index]);
+      totalGbps += ratesGbps[index];
+    }
+    double gbps = Math.clamp(changeGbps, -totalGbps, getGrowth() * totalGbps);
+    for (int index = 0; gbps != 0 && index < links.length; index++) {
+      consumer.acceptChange(links[index], gbps * (ratesGbps[index] / totalGbps));
+    }
   }
 
   /** Returns the most by which a link beyond the ascent grows, relative to its load. */
@@ -318,6 +390,7 @@ final class TrafficShift {
 
   /** Returns the gain of {@code directedLink} if all moved flows that can take it do so. */
   double boundGainGbps(int directedLink) {
+    fabric.loads.budget.spendOperations(OperationBudget.LOAD_UPDATE_COST);
     int device = topology.getSourceDevice(directedLink ^ direction);
     int neighbor = topology.getTargetDevice(directedLink ^ direction);
     if (topology.getTier(neighbor) > topology.getTier(device)
@@ -331,12 +404,20 @@ final class TrafficShift {
   }
 
   private double boundSwitchGainGbps(int device) {
-    return nearChanges.containsKey(device)
-        ? Math.max(0, nearChanges.get(device))
-        : IntStream.of(fabric.loads.listLinks(device, 1))
-            .map(topology::getTargetDevice)
-            .distinct()
-            .mapToDouble(this::boundSwitchGainGbps)
-            .reduce(0, Double::sum);
+    if (nearChanges.containsKey(device)) {
+      return Math.max(0, nearChanges.get(device));
+    }
+    if (!boundsBySwitch.containsKey(device)) {
+      int[] uplinks = fabric.loads.listLinks(device, 1);
+      fabric.loads.budget.spendOperations((long) OperationBudget.LOAD_UPDATE_COST * uplinks.length);
+      boundsBySwitch.put(
+          device,
+          IntStream.of(uplinks)
+              .map(topology::getTargetDevice)
+              .distinct()
+              .mapToDouble(this::boundSwitchGainGbps)
+              .reduce(0, Double::sum));
+    }
+    return boundsBySwitch.get(device);
   }
 }

@@ -1,4 +1,4 @@
-package io.waveline.detector;
+package io.waveline.detector.drains;
 
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.Observation;
@@ -10,6 +10,7 @@ import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
 import io.waveline.window.drain.DrainTraffic;
 import io.waveline.window.drain.FlowCounts;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -173,8 +174,27 @@ final class DrainTrafficCounter {
   /** One direction's flows come from the switches below the link, and the other's from all. */
   private boolean isPacketSampled(int link) {
     int device = topology.getSourceDevice(2 * link + (topology.isHostLink(link) ? 1 : 0));
-    return isFabricPacketSampled
-        || isPacketSampled(UpDownPaths.findReachable(topology, device, _ -> false, -1).stream());
+    return isFabricPacketSampled || isPacketSampled(findSubtree(device).stream());
+  }
+
+  /** Returns the switches that {@code root} reaches without ascending, including itself. */
+  private BitSet findSubtree(int root) {
+    BitSet switches = new BitSet();
+    switches.set(root);
+    IntArrayList pending = IntArrayList.of(root);
+    while (!pending.isEmpty()) {
+      int device = pending.popInt();
+      for (int neighbor :
+          topology.listEgressLinks(device).map(topology::getTargetDevice).toArray()) {
+        if (!topology.isHost(neighbor)
+            && !switches.get(neighbor)
+            && topology.getTier(neighbor) <= topology.getTier(device)) {
+          switches.set(neighbor);
+          pending.add(neighbor);
+        }
+      }
+    }
+    return switches;
   }
 
   /**

@@ -1,8 +1,9 @@
-package io.waveline.detector;
+package io.waveline.detector.drains;
 
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.Statistic;
+import io.waveline.drain.LinkStates.Proof;
 import io.waveline.fabric.Topology;
 import io.waveline.window.drain.DrainObservation.Service;
 import java.util.Arrays;
@@ -12,7 +13,7 @@ import java.util.BitSet;
  * What one window shows of the cables of bundles and of multihomed hosts, whose state no route has.
  * Only a record that names a cable shows its use: a traced path may end at a dead one.
  */
-final class CableUse {
+public final class CableUse {
   /** An idle cable has less than this share of the records of its busiest sibling. */
   private static final double MAX_IDLE_SHARE = 0.05;
 
@@ -27,7 +28,7 @@ final class CableUse {
   private final long[] recordCounts;
 
   /** {@code upLinks} are those whose port counters of this window show a working port. */
-  CableUse(Observation observation, CounterMap statistics, BitSet upLinks) {
+  public CableUse(Observation observation, CounterMap statistics, BitSet upLinks) {
     this.observation = observation;
     this.upLinks = upLinks;
     topology = observation.getTopology();
@@ -63,14 +64,6 @@ final class CableUse {
   boolean isIdle(int link) {
     return observeService(link) == Service.OUT_OF_SERVICE
         && !(topology.isHostLink(link) && upLinks.get(link));
-  }
-
-  /** What shows that a redundant cable works. */
-  enum Proof {
-    CABLE,
-    /** Its bundle carries traffic, but nothing shows which members do. */
-    BUNDLE,
-    NONE
   }
 
   /** Requires a redundant {@code link}. */

@@ -1,4 +1,4 @@
-package io.waveline.detector;
+package io.waveline.drain;
 
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
@@ -18,7 +18,7 @@ record UnreportedBundles(
 
   /**
    * Returns the factor by which the load of {@code cable} grows if all unreported siblings are down
-   * that the bundle's usual load does not need, and at least {@code minDownCount} of them.
+   * that the bundle's baseline load does not need, and at least {@code minDownCount} of them.
    */
   double computeOutageFactor(int cable, int minDownCount) {
     int[] members = Arrays.stream(topology.listRedundantLinks(cable)).filter(isAvailable).toArray();
@@ -26,14 +26,14 @@ record UnreportedBundles(
       return 1;
     }
     double neededCount =
-        Math.max(sumUsualUtilizations(members, 0), sumUsualUtilizations(members, 1))
+        Math.max(sumBaselineUtilizations(members, 0), sumBaselineUtilizations(members, 1))
             / MAX_UNNOTICED_UTILIZATION;
     return members.length / Math.clamp(Math.ceil(neededCount), 1, members.length - minDownCount);
   }
 
-  private double sumUsualUtilizations(int[] cables, int direction) {
+  private double sumBaselineUtilizations(int[] cables, int direction) {
     return Arrays.stream(cables)
-        .mapToDouble(cable -> loads.getUsualUtilization(2 * cable + direction))
+        .mapToDouble(cable -> loads.getBaselineUtilization(2 * cable + direction))
         .reduce(0, Double::sum);
   }
 }

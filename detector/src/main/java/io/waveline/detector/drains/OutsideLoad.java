@@ -1,4 +1,4 @@
-package io.waveline.detector;
+package io.waveline.detector.drains;
 
 import static io.waveline.detector.rounds.OutsideTraffic.ENTERING;
 import static io.waveline.detector.rounds.OutsideTraffic.FROM_HOSTS;
@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** The load of the flows with an address outside the inventory, which no link's counts include. */
-final class OutsideLoad {
+public final class OutsideLoad {
   private static final Section SECTION = new Section("outside_load", 1);
   private static final float LEARNING_RATE = 0.05f;
 
@@ -31,7 +31,7 @@ final class OutsideLoad {
   /** Like {@link #means}, for this window. */
   private final Map<String, float[]> latest = new TreeMap<>();
 
-  static OutsideLoad readFrom(Checkpoint checkpoint) {
+  public static OutsideLoad readFrom(Checkpoint checkpoint) {
     return checkpoint.readSection(SECTION, OutsideLoad::readMeans).orElseGet(OutsideLoad::new);
   }
 
@@ -43,7 +43,7 @@ final class OutsideLoad {
     return load;
   }
 
-  void writeTo(Checkpoint checkpoint) {
+  public void writeTo(Checkpoint checkpoint) {
     if (!means.isEmpty()) {
       checkpoint.writeSection(
           SECTION,
@@ -55,7 +55,7 @@ final class OutsideLoad {
     }
   }
 
-  void addWindow(CounterMap statistics, Topology topology, boolean isComplete) {
+  public void addWindow(CounterMap statistics, Topology topology, boolean isComplete) {
     statistics.forEachCounter(
         Statistic.OUTSIDE_LOAD_KIB,
         (index, kibibytes) -> {
@@ -81,7 +81,7 @@ final class OutsideLoad {
    * isDownward} receives from it. Hosts' flows are assumed to leave where their replies enter. With
    * {@code includesMeans}, the result is at least the usual load.
    */
-  double[] estimateBytes(Topology topology, boolean isDownward, boolean includesMeans) {
+  public double[] estimateBytes(Topology topology, boolean isDownward, boolean includesMeans) {
     double[][] rows = new double[topology.getSwitchCount()][KIND_COUNT];
     double[] totals = new double[KIND_COUNT];
     float[] emptyRow = new float[KIND_COUNT];

@@ -1,4 +1,4 @@
-package io.waveline.detector;
+package io.waveline.detector.drains;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.detector.baseline.FabricRates;
@@ -20,7 +20,7 @@ import java.util.function.IntToDoubleFunction;
  * The baselines discount its bursts as surges, and learn nothing from packet samples, so the links
  * also have a long-term mean that keeps their load from before a fault.
  */
-final class RecentLoads {
+public final class RecentLoads {
   private static final Section SECTION = new Section("recent_loads", 2);
   private static final int FIRST_VERSION_WITH_LONG_TERM_MEANS = 2;
   private static final int MAX_WINDOW_COUNT = 24;
@@ -59,7 +59,7 @@ final class RecentLoads {
     return 2 * topology.getHostLinkCount();
   }
 
-  static RecentLoads readFrom(Checkpoint checkpoint, WindowContext context) {
+  public static RecentLoads readFrom(Checkpoint checkpoint, WindowContext context) {
     RecentLoads loads = new RecentLoads(context.previousTopology());
     if (checkpoint.readAnyVersion(SECTION, loads::readRates).isEmpty()
         && checkpoint.hasSections()) {
@@ -105,7 +105,7 @@ final class RecentLoads {
     return this;
   }
 
-  void writeTo(Checkpoint checkpoint) {
+  public void writeTo(Checkpoint checkpoint) {
     checkpoint.writeSection(
         SECTION,
         writer -> {

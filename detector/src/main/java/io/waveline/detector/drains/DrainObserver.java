@@ -1,17 +1,15 @@
-package io.waveline.detector;
+package io.waveline.detector.drains;
 
 import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.Observation;
 import io.waveline.fabric.Topology;
-import io.waveline.window.WindowMaintenance;
 import io.waveline.window.drain.Drain;
 import io.waveline.window.drain.DrainObservation;
 import io.waveline.window.drain.DrainObservation.Safety;
 import io.waveline.window.drain.DrainObservation.Service;
 import io.waveline.window.drain.DrainQuery;
 import io.waveline.window.drain.DrainTraffic;
-import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.LinkExplanation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,92 +17,63 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Observes the open drains in a concluded window. It changes nothing of the detector's state. */
-final class DrainObserver {
+public final class DrainObserver {
   /** With the three windows of a drain's transition, these are the six that end an alarm. */
   static final int MIN_QUIET_WINDOW_COUNT = 4;
 
   private final Observation observation;
   private final Topology topology;
   private final Lifecycle lifecycle;
-  private final AlarmAnnotator annotator;
+  private final AssessmentInputs inputs;
   private final CableUse cables;
   private final IntToLongFunction getOnsetMs;
-  private final Detection detection;
+  private final List<LinkExplanation> explanations;
+  private final Set<String> confirmedLinks;
 
-  /** {@code detection} is the result of {@code annotator}. {@code getOnsetMs} takes any link. */
-  DrainObserver(
+  /**
+   * @param getOnsetMs takes any link
+   * @param confirmedLinks those whose alarm the window raises or confirms
+   */
+  public DrainObserver(
       Observation observation,
       Lifecycle lifecycle,
-      AlarmAnnotator annotator,
+      AssessmentInputs inputs,
       CableUse cables,
       IntToLongFunction getOnsetMs,
-      Detection detection) {
+      List<LinkExplanation> explanations,
+      Set<String> confirmedLinks) {
     this.getOnsetMs = getOnsetMs;
     this.cables = cables;
     this.observation = observation;
     this.lifecycle = lifecycle;
-    this.annotator = annotator;
-    this.detection = detection;
+    this.inputs = inputs;
+    this.explanations = explanations;
+    this.confirmedLinks = confirmedLinks;
     topology = observation.getTopology();
   }
 
-  /** {@code scheduled} is the maintenance that begins while a new grant would be valid. */
-  List<DrainObservation> observeDrains(List<DrainQuery> queries, WindowMaintenance scheduled) {
+  /** {@code safetyById} has the assessments of the pending drains. */
+  public List<DrainObservation> observeDrains(
+      List<DrainQuery> queries, Map<String, Safety> safetyById) {
     int[] links = queries.stream().mapToInt(query -> query.target().findLink(topology)).toArray();
-    ReservedLinks reservedLinks = annotator.getReservedLinks();
-    reservedLinks.resetReservations(scheduled.resolveLinks(topology).listLinks());
-    BitSet openLinks = new BitSet();
-    Optional<Safety> objection = Optional.empty();
-    for (int index = 0; index < links.length; index++) {
-      DrainQuery query = queries.get(index);
-      if (!query.isPending() && links[index] != Topology.NONE) {
-        reservedLinks.reserveLink(links[index]);
-        openLinks.set(links[index], query.state().isOpen() || openLinks.get(links[index]));
-      } else if (!query.isPending()) {
-        objection =
-            Optional.of(
-                new Safety(
-                    false,
-                    "The link of drain %s has left the inventory, so it cannot be counted. Release that drain first."
-                        .formatted(query.id())));
-      }
-    }
-    List<@Nullable Safety> safeties = new ArrayList<>();
-    for (int index = 0; index < links.length; index++) {
-      int link = links[index];
-      Safety safety =
-          queries.get(index).isPending() && link != Topology.NONE
-              ? objection.orElseGet(() -> assessRequest(link, openLinks))
-              : null;
-      if (safety != null && safety.isSafe()) {
-        reservedLinks.reserveLink(link);
-        openLinks.set(link);
-      }
-      safeties.add(safety);
-    }
-
     DrainTrafficCounter counter =
-        new DrainTrafficCounter(observation, lifecycle.listEvidence(), annotator::isNamed, links);
+        new DrainTrafficCounter(observation, lifecycle.listEvidence(), inputs::isNamed, links);
     List<DrainObservation> observations = new ArrayList<>();
     for (int index = 0; index < links.length; index++) {
       DrainQuery query = queries.get(index);
+      Safety safety = safetyById.get(query.id());
       observations.add(
           links[index] == Topology.NONE
-              ? observeRemovedLink(query)
-              : observeLink(query, links[index], counter, safeties.get(index)));
+              ? observeRemovedLink(query, safety)
+              : observeLink(query, links[index], counter, safety));
     }
-    if (observations.isEmpty()) {
-      observations.add(DrainObservation.NO_DRAIN);
-    }
-    observations.set(0, observations.getFirst().withObjections(findObjections(objection)));
     return observations;
   }
 
@@ -125,8 +94,8 @@ final class DrainObserver {
         new DrainObservation(
                 query.id(),
                 observeService(query, link),
-                annotator.isNamed(link),
-                isFaultConfirmed(topology.getLinkId(link)),
+                inputs.isNamed(link),
+                confirmedLinks.contains(topology.getLinkId(link)),
                 traffic,
                 ignoredLinks,
                 safety)
@@ -158,10 +127,10 @@ final class DrainObserver {
     (isReturned ? IntStream.of(link) : counter.listReplacements(link)).forEach(judgedLinks::set);
     Stream<WindowEvidence> events =
         lifecycle.listEvidence().stream()
-            .filter(event -> !annotator.isNamed(event.link))
+            .filter(event -> !inputs.isNamed(event.link))
             .filter(
                 event ->
-                    (annotator.isCongested(event.link)
+                    (inputs.loads().isCongested(event.link)
                             && (isReturned || topology.isHostLink(event.link)))
                         || (topology.isHostLink(event.link)
                             && event.link != link
@@ -176,36 +145,14 @@ final class DrainObserver {
    * Returns whether the verdict reports {@code link}, and no other link explains its slow flows.
    */
   private boolean isOwnCause(int link) {
-    return detection.details().links().stream()
+    return explanations.stream()
         .anyMatch(
             explanation ->
                 explanation.link().equals(topology.getLinkId(link))
                     && explanation.status() != LinkExplanation.Status.EXPLAINED);
   }
 
-  /** Assesses again, with the reservations, each link that the verdict calls safe to drain. */
-  private Map<String, String> findObjections(Optional<Safety> commonObjection) {
-    Map<String, String> reasonByLink = new TreeMap<>();
-    Stream.concat(
-            detection.details().links().stream()
-                .filter(explanation -> Boolean.TRUE.equals(explanation.safeToDrain()))
-                .map(LinkExplanation::link),
-            detection.alarmChanges().stream()
-                .filter(change -> Boolean.TRUE.equals(change.safeToDrain()))
-                .map(AlarmChange::link))
-        .distinct()
-        .forEach(
-            linkId -> {
-              Safety safety =
-                  commonObjection.orElseGet(() -> assessSafety(topology.findLink(linkId)));
-              if (!safety.isSafe()) {
-                reasonByLink.put(linkId, safety.reason());
-              }
-            });
-    return reasonByLink;
-  }
-
-  private static DrainObservation observeRemovedLink(DrainQuery query) {
+  private static DrainObservation observeRemovedLink(DrainQuery query, @Nullable Safety safety) {
     return new DrainObservation(
         query.id(),
         Service.NOT_IN_INVENTORY,
@@ -213,33 +160,7 @@ final class DrainObserver {
         /* isFaultConfirmed= */ false,
         DrainTraffic.ZERO,
         List.of(),
-        query.isPending() ? new Safety(false, "The link is no longer in the inventory.") : null);
-  }
-
-  private Safety assessRequest(int link, BitSet openLinks) {
-    return openLinks.get(link)
-        ? new Safety(false, "Another drain of this cable is open.")
-        : assessSafety(link);
-  }
-
-  private Safety assessSafety(int link) {
-    DrainSafety.Advice advice = annotator.getReservedLinks().assessDrain(link);
-    if (advice.isSafe()
-        && annotator.isNamed(link)
-        && observation.isRouted(link)
-        && lifecycle.isPositionUnverified(link)) {
-      return new Safety(
-          false,
-          "The fault may be on a parallel link. Check the order of next hops, and set ecmp_verified.");
-    }
-    return new Safety(
-        advice.isSafe(), advice.reason(), advice.isConclusive() && annotator.isLoadKnown(link));
-  }
-
-  private boolean isFaultConfirmed(String linkId) {
-    return detection.findings().confirmedAlarms().contains(linkId)
-        || detection.alarmChanges().stream()
-            .anyMatch(change -> change.reason() == null && change.link().equals(linkId));
+        safety);
   }
 
   private Service observeService(DrainQuery query, int link) {
@@ -264,7 +185,8 @@ final class DrainObserver {
     // A blackhole leaves a cable without records too, so only its harm shows that it is in use.
     if (query.wasUnseenInService()
         && lifecycle.hasRecentlyHarmedFlows(link, MIN_QUIET_WINDOW_COUNT)) {
-      return query.state() != Drain.State.GRANTED || isFaultConfirmed(topology.getLinkId(link))
+      return query.state() != Drain.State.GRANTED
+              || confirmedLinks.contains(topology.getLinkId(link))
           ? Service.IN_SERVICE
           : Service.UNKNOWN;
     }

@@ -1,0 +1,20 @@
+package io.waveline.drain;
+
+/** The loads of one window. A utilization is a share of the link's speed. */
+public interface FabricLoads {
+  double getSpeedGbps(int link);
+
+  double getLatestUtilization(int directedLink);
+
+  /** Returns the utilization over the last minutes, or before a fault suppressed the traffic. */
+  double getBaselineUtilization(int directedLink);
+
+  /** Returns whether the detector attributes slow flows of {@code link} to its load. */
+  boolean isCongested(int link);
+
+  /** Returns false if the utilizations of {@code link} may lack traffic that no input reports. */
+  boolean isKnown(int link);
+
+  /** Returns whether they may lack traffic that an exporter has not had the time to report. */
+  boolean isAwaitingExport(int link);
+}
