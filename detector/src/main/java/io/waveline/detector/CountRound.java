@@ -2,7 +2,7 @@ package io.waveline.detector;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.detector.baseline.ExportProfile;
-import io.waveline.detector.baseline.LinkSample;
+import io.waveline.detector.baseline.SampledLinks;
 import io.waveline.detector.links.CountReply;
 import io.waveline.detector.links.LinkReply;
 import io.waveline.detector.links.LinkRequest;
@@ -42,7 +42,7 @@ final class CountRound implements DetectorRound {
     request =
         scope.createRequest(
             new LinkRequest.Count(query.traceSample().stride(), query.traceSample().mildStride()),
-            new LinkSelection(topology).addLinks(LinkSample.listAllLinks(topology)),
+            new LinkSelection(topology).addLinks(SampledLinks.listAllLinks(topology)),
             encodedQuery);
   }
 

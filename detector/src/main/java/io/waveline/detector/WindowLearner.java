@@ -3,6 +3,7 @@ package io.waveline.detector;
 import io.waveline.detector.baseline.FabricRates;
 import io.waveline.detector.baseline.HostOffsets;
 import io.waveline.detector.baseline.LearnDecisions;
+import io.waveline.detector.candidate.CandidateFlags;
 import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.inference.Inference;
 import io.waveline.detector.lifecycle.Lifecycle;
@@ -159,6 +160,7 @@ final class WindowLearner {
         watchlist.audits.copyLinks(),
         watchlist.slowHosts.copyLinks(),
         lifecycle.getAdvisedLinks(),
+        CandidateFlags.copyFlags(watchlist),
         decisions);
   }
 

@@ -45,8 +45,8 @@ final class Heterogeneity {
 
   /** {@code nullRates} gives the mild rate of a directed link without tolerance. */
   void learnWindow(
-      LinkCounts counts, IntToDoubleFunction nullRates, BitSet ignoredLinks, LinkSample links) {
-    LinkSample sample = links.thinTo(MAX_SAMPLE_SIZE / 2);
+      LinkCounts counts, IntToDoubleFunction nullRates, BitSet ignoredLinks, SampledLinks links) {
+    SampledLinks sample = links.thinTo(MAX_SAMPLE_SIZE / 2);
     int sampleSize = 2 * sample.getLinkCount();
     if (residuals.length != sampleSize) {
       residuals = new float[sampleSize];

@@ -153,7 +153,7 @@ public final class HostOffsets {
   public static double measureTailRate(Topology topology, LinkCounts counts, BitSet frozenLinks) {
     double outlierCount = 0;
     double exposure = 0;
-    LinkSample sample = LinkSample.ofHostLinks(topology);
+    SampledLinks sample = SampledLinks.ofHostLinks(topology);
     for (int link = 0; link < sample.endLink(); link += sample.step()) {
       for (int directedLink = 2 * link;
           directedLink < 2 * link + 2 && !frozenLinks.get(link);

@@ -306,7 +306,7 @@ public final class NullModel {
   public void adaptToWindow(LinkCounts counts, LinkSums sums, IntPredicate isCovered) {
     traceStride = counts.getTraceStride();
     mildStride = counts.getMildStride();
-    int step = LinkSample.ofHostLinks(topology).step();
+    int step = SampledLinks.ofHostLinks(topology).step();
     for (int band = 0; band < BAND_COUNT; band++) {
       for (int pass = 0; pass < WINSORIZING_PASSES; pass++) {
         double outlierSum = 0;
@@ -373,8 +373,8 @@ public final class NullModel {
             bandRates[Severity.MILD]
                 + getExcessRate(directedLink >> 1, directedLink & 1, Severity.MILD)
                     / MIN_TOLERANCES[Severity.MILD];
-    LinkSample hostSample = LinkSample.ofHostLinks(topology);
-    LinkSample coreSample = LinkSample.ofCoreLinks(topology);
+    SampledLinks hostSample = SampledLinks.ofHostLinks(topology);
+    SampledLinks coreSample = SampledLinks.ofCoreLinks(topology);
     if (pooled.getAge() >= MIN_HETEROGENEITY_AGE) {
       pooled.hostHeterogeneity.learnWindow(counts, mildRates, ignoredLinks, hostSample);
       pooled.coreHeterogeneity.learnWindow(counts, mildRates, ignoredLinks, coreSample);
@@ -387,7 +387,7 @@ public final class NullModel {
       FabricRates pooled,
       LinkCounts counts,
       BitSet ignoredLinks,
-      LinkSample sample,
+      SampledLinks sample,
       boolean isHostLink) {
     for (int band = 0; band < BAND_COUNT; band++) {
       double dispersion =

@@ -3,6 +3,7 @@ package io.waveline.detector.candidate;
 import static io.waveline.detector.rounds.LinkCounts.CHANNEL_COUNT;
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
+import io.waveline.detector.baseline.SampledLinks;
 import io.waveline.detector.budget.FairOrder;
 import io.waveline.detector.budget.Stage;
 import io.waveline.detector.localization.Cells;
@@ -238,7 +239,7 @@ public final class Siblings {
   private double estimateFabricRate(int band) {
     double outlierCount = 0;
     double exposure = 1;
-    int step = 1 + topology.getHostLinkCount() / MAX_SAMPLED_HOST_COUNT;
+    int step = SampledLinks.ofHostLinks(topology).thinTo(MAX_SAMPLED_HOST_COUNT).step();
     for (int link = 0; link < topology.getHostLinkCount(); link += step) {
       outlierCount += observation.counts().getOutlierCount(link, 0, band);
       exposure += observation.counts().getExposure(link, 0, band);

@@ -3,6 +3,7 @@ package io.waveline.detector.links;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.baseline.LearnDecisions;
+import io.waveline.detector.candidate.CandidateFlags;
 import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.fabric.Topology;
 import io.waveline.window.checkpoint.Checkpoint;
@@ -47,6 +48,7 @@ public record LearnCommand(
       BitSet auditedLinks,
       BitSet slowHostLinks,
       BitSet advisedLinks,
+      CandidateFlags candidateFlags,
       LearnDecisions decisions) {
 
     private void writeTo(BinaryWriter writer, RangeIndex links) {
@@ -57,6 +59,7 @@ public record LearnCommand(
           .writeDouble(tailRate);
       Stream.of(candidateLinks, auditedLinks, slowHostLinks, advisedLinks)
           .forEach(set -> links.writeLinks(writer, set));
+      candidateFlags.writeTo(writer, links);
       decisions.writeTo(writer, links);
     }
 
@@ -70,6 +73,7 @@ public record LearnCommand(
           RangeIndex.readLinks(reader),
           RangeIndex.readLinks(reader),
           RangeIndex.readLinks(reader),
+          CandidateFlags.readFrom(reader),
           LearnDecisions.readFrom(reader));
     }
   }

@@ -42,7 +42,7 @@ public record LearnResult(
         .learning()
         .ifPresent(
             learning -> {
-              watchlist.restartCandidates(restoredLinks);
+              learning.candidateFlags().restartCandidates(watchlist, restoredLinks);
               watchlist.audits.startAudits(learning.endMs(), audits);
               watchlist.slowHosts.retainLinks(
                   link -> watchlist.containsLink(link) || departedLinks.get(link),

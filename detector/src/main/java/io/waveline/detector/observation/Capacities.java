@@ -3,8 +3,8 @@ package io.waveline.detector.observation;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.baseline.LinkBaselines;
-import io.waveline.detector.baseline.LinkSample;
 import io.waveline.detector.baseline.LinkScans;
+import io.waveline.detector.baseline.SampledLinks;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.scoring.FabricLayout;
@@ -102,8 +102,8 @@ public final class Capacities {
     return new Capacities(
         topology,
         baselines,
-        sampleLoads(baselines, LinkSample.ofHostLinks(topology)),
-        sampleLoads(baselines, LinkSample.ofCoreLinks(topology)),
+        sampleLoads(baselines, SampledLinks.ofHostLinks(topology)),
+        sampleLoads(baselines, SampledLinks.ofCoreLinks(topology)),
         new BitSet(),
         new BitSet(),
         overloadedLinks);
@@ -235,7 +235,7 @@ public final class Capacities {
 
   /** Returns the busiest of a sample of the links without {@link #isScaleVerified}. */
   public @Nullable LinkLoad findUnverifiedLoad() {
-    return Stream.of(LinkSample.ofHostLinks(topology), LinkSample.ofCoreLinks(topology))
+    return Stream.of(SampledLinks.ofHostLinks(topology), SampledLinks.ofCoreLinks(topology))
         .flatMapToInt(sample -> sample.thinTo(MAX_SAMPLE_SIZE).listLinks())
         .filter(link -> !isScaleVerified(link) && getStatedUtilization(link) > 0)
         .boxed()
@@ -292,7 +292,7 @@ public final class Capacities {
   }
 
   /** Leaves out single links with a misstated speed. */
-  private static UsualLoads sampleLoads(LinkBaselines baselines, LinkSample sample) {
+  private static UsualLoads sampleLoads(LinkBaselines baselines, SampledLinks sample) {
     double[] utilizations =
         sample
             .thinTo(MAX_SAMPLE_SIZE)

@@ -8,14 +8,14 @@ import java.util.stream.IntStream;
  *
  * @param endLink exclusive
  */
-public record LinkSample(int firstLink, int endLink, int step) {
+public record SampledLinks(int firstLink, int endLink, int step) {
   private static final int MAX_LINK_COUNT = 20_000;
 
-  public static LinkSample ofHostLinks(Topology topology) {
+  public static SampledLinks ofHostLinks(Topology topology) {
     return ofRange(0, topology.getHostLinkCount());
   }
 
-  public static LinkSample ofCoreLinks(Topology topology) {
+  public static SampledLinks ofCoreLinks(Topology topology) {
     return ofRange(topology.getHostLinkCount(), topology.getLinkCount());
   }
 
@@ -25,8 +25,8 @@ public record LinkSample(int firstLink, int endLink, int step) {
   }
 
   /** Returns about {@code maxLinkCount} of these links, so that it needs no further rows. */
-  public LinkSample thinTo(int maxLinkCount) {
-    return new LinkSample(firstLink, endLink, step * (1 + getLinkCount() / maxLinkCount));
+  public SampledLinks thinTo(int maxLinkCount) {
+    return new SampledLinks(firstLink, endLink, step * (1 + getLinkCount() / maxLinkCount));
   }
 
   public int getLinkCount() {
@@ -37,7 +37,7 @@ public record LinkSample(int firstLink, int endLink, int step) {
     return IntStream.iterate(firstLink, link -> link < endLink, link -> link + step);
   }
 
-  private static LinkSample ofRange(int firstLink, int endLink) {
-    return new LinkSample(firstLink, endLink, 1 + (endLink - firstLink) / MAX_LINK_COUNT);
+  private static SampledLinks ofRange(int firstLink, int endLink) {
+    return new SampledLinks(firstLink, endLink, 1 + (endLink - firstLink) / MAX_LINK_COUNT);
   }
 }
