@@ -120,6 +120,10 @@ public final class WorkBudget {
     deferredCounts[stage.ordinal()] += taskCount;
   }
 
+  public boolean hasDeferredTasks(Stage stage) {
+    return deferredCounts[stage.ordinal()] > 0;
+  }
+
   /** Returns the work of the stages that had any. */
   public List<StageWork> listWork() {
     return IntStream.range(0, operationCounts.length)

@@ -5,6 +5,8 @@ import io.waveline.detector.attribution.model.HealthyDuration;
 import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.detector.attribution.sample.LinkSample;
 import io.waveline.detector.attribution.sample.LoadTimeline;
+import io.waveline.detector.budget.Stage;
+import io.waveline.detector.budget.WorkBudget;
 import io.waveline.detector.localization.ReportedHops;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.Observation;
@@ -15,7 +17,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +28,15 @@ public final class SampleCollector {
   /** The share of the link that one flow takes from which it is a bulk transfer. */
   private static final double MIN_BULK_SHARE = 0.005;
 
+  // The operations of adding a record to a sample, and for each of its hops.
+  private static final int RECORD_COST = 200;
+  private static final int HOP_COST = 4;
+
   private final WindowEvidence evidence;
   private final Candidate candidate;
   private final SampleRequest request;
   private final Observation observation;
-  private final LinkFlowFactory factory;
+  private final Map<Integer, WindowEvidence> causesByLink;
   private final List<OutlierFlow> records = new ArrayList<>();
 
   private SampleCollector(
@@ -43,7 +48,7 @@ public final class SampleCollector {
     this.evidence = evidence;
     this.candidate = candidate;
     this.request = request;
-    factory = new LinkFlowFactory(candidate.getLink(), request, causesByLink, observation);
+    this.causesByLink = causesByLink;
     this.observation = observation;
   }
 
@@ -81,8 +86,8 @@ public final class SampleCollector {
     for (OutlierFlow record : records) {
       for (int hop : record.hops()) {
         SampleCollector collector = collectors.get(hop >> 2);
-        if (collector != null && collector.findFirstHop(record) == hop) {
-          collector.records.add(record);
+        if (collector != null) {
+          collector.addRecord(record);
         }
       }
     }
@@ -90,24 +95,66 @@ public final class SampleCollector {
     observation
         .parallelism()
         .forEachElement(
-            List.copyOf(collectors.values()),
-            collector -> collector.addWindow(maxFlowCount, reportedHops));
+            limitRequests(List.copyOf(collectors.values()), observation.budget()),
+            entry -> entry.getKey().addWindow(entry.getValue(), maxFlowCount, reportedHops));
   }
 
-  private int findFirstHop(OutlierFlow record) {
-    return Arrays.stream(record.hops())
-        .filter(hop -> hop >> 2 == candidate.getLink())
-        .findFirst()
-        .orElseThrow();
+  /** A record can have several hops on the link. */
+  @SuppressWarnings("ReferenceEquality")
+  private void addRecord(OutlierFlow record) {
+    if (records.isEmpty() || records.getLast() != record) {
+      records.add(record);
+    }
   }
 
-  private void addWindow(int maxFlowCount, ReportedHops reportedHops) {
+  /**
+   * Returns each collector with the request that it can afford. The most expensive samples get
+   * fewer flows of this window, because a window without any would look like an outage.
+   */
+  private static List<Map.Entry<SampleCollector, SampleRequest>> limitRequests(
+      List<SampleCollector> collectors, WorkBudget budget) {
+    long[] costs =
+        collectors.stream()
+            .mapToLong(collector -> collector.estimateCost(collector.request))
+            .toArray();
+    long maxCost = WorkBudget.computeFairShare(costs, budget.getRemainingCount(Stage.SAMPLES));
+    List<Map.Entry<SampleCollector, SampleRequest>> requests = new ArrayList<>();
+    for (int index = 0; index < costs.length; index++) {
+      SampleCollector collector = collectors.get(index);
+      SampleRequest request = collector.request;
+      long cost = costs[index];
+      budget.addDeferredTasks(Stage.SAMPLES, cost > maxCost ? 1 : 0);
+      while (cost > maxCost) {
+        request = request.halveHashLimits();
+        cost = collector.estimateCost(request);
+      }
+      budget.spendOperations(Stage.SAMPLES, cost);
+      requests.add(Map.entry(collector, request));
+    }
+    return requests;
+  }
+
+  private long estimateCost(SampleRequest limited) {
+    return records.stream()
+        .filter(limited::mayInclude)
+        .mapToLong(record -> RECORD_COST + (long) HOP_COST * record.hops().length)
+        .sum();
+  }
+
+  private void addWindow(SampleRequest limited, int maxFlowCount, ReportedHops reportedHops) {
     LinkSample sample = candidate.getOrCreateSample();
     for (int direction = 0; direction < 2; direction++) {
       addLoad(sample.getLoad(direction), direction, reportedHops);
     }
     IntSet explainedHashes = findExplainedHashes();
-    records.removeIf(record -> explainedHashes.contains(record.hash()));
+    IntSet sampledHashes =
+        IntOpenHashSet.toSet(
+            records.stream().filter(limited::mayInclude).mapToInt(OutlierFlow::hash));
+    records.removeIf(
+        record ->
+            !sampledHashes.contains(record.hash()) || explainedHashes.contains(record.hash()));
+    LinkFlowFactory factory =
+        new LinkFlowFactory(candidate.getLink(), limited, causesByLink, observation);
     List<LinkFlow> flows = new ArrayList<>();
     for (int first = 0, end = 0; first < records.size(); first = end) {
       while (end < records.size() && records.get(end).hash() == records.get(first).hash()) {
@@ -178,10 +225,11 @@ public final class SampleCollector {
 
   /** Returns the bytes of a bulk transfer that may cross the link and count on other links. */
   private double getUncertainBytes(OutlierFlow record, int direction, double msPerByte) {
+    if (!isBulkTransfer(record, msPerByte)) {
+      return 0;
+    }
     float probability = record.getCrossingProbability(candidate.getLink(), direction);
-    return (probability > 0 && isBulkTransfer(record, msPerByte))
-        ? record.loadBytes() * (1 - probability)
-        : 0;
+    return probability > 0 ? record.loadBytes() * (1 - probability) : 0;
   }
 
   /** Flows that last long because they are slow are many, and so are spread evenly. */

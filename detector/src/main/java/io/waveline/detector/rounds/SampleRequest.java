@@ -24,6 +24,18 @@ public record SampleRequest(
     return flowHash < outlierHashLimit && Severity.getBand(level) > Severity.MILD;
   }
 
+  /** Returns whether either of the two hash limits includes {@code record}. */
+  public boolean mayInclude(OutlierFlow record) {
+    return includesNormalFlow(record.hash(), record.hasFlag(OutlierFlow.REFERENCE))
+        || includesOutlier(record.hash(), record.level());
+  }
+
+  /** Returns the request for half of these flows. */
+  public SampleRequest halveHashLimits() {
+    return new SampleRequest(
+        link, outlierHashLimit / 2, normalHashLimit / 2, isWatched, minLoadBytes);
+  }
+
   void writeTo(BinaryWriter writer) {
     writer
         .writeVarLong(link)

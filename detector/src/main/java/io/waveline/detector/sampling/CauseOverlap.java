@@ -39,6 +39,18 @@ final class CauseOverlap {
     return !dependentCauses.contains(cause);
   }
 
+  /** Returns the operations of {@link #listAlternativeLinks}, which makes a few passes a test. */
+  long estimateSearchCost(LossCause cause) {
+    return isIndependent(cause)
+        ? dependentCauses.stream()
+            .mapToLong(
+                other ->
+                    explainer.estimateFitCost(cause.directedLink()) / 4
+                        + explainer.estimateFitCost(other.directedLink()) / 20)
+            .sum()
+        : 0;
+  }
+
   /** Returns the links of the dependent causes that may account for all of {@code cause}. */
   List<Integer> listAlternativeLinks(LossCause cause) {
     List<Integer> links = new ArrayList<>();

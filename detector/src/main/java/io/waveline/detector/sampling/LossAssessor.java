@@ -28,6 +28,8 @@ final class LossAssessor {
 
   private static final int MAX_QUIET_WINDOWS = 6;
 
+  private static final int HOP_COST = 2;
+
   private final LossExplainer explainer;
   private final LossCause cause;
   private final double exposure;
@@ -59,6 +61,34 @@ final class LossAssessor {
         cause, () -> new LossAssessor(explainer, cause).createLoss(overlap));
   }
 
+  /** Returns the operations of {@link #assessCause}. It reads each hop of the cause's flows. */
+  static long estimateCost(LossExplainer explainer, LossCause cause, CauseOverlap overlap) {
+    LossAssessor assessor =
+        explainer.computeWithout(cause, () -> new LossAssessor(explainer, cause));
+    return explainer.estimateFitCost(cause.directedLink())
+        + overlap.estimateSearchCost(cause)
+        + assessor.listSharedLinks().mapToLong(explainer::estimateFitCost).sum() / 2;
+  }
+
+  /** Returns the operations that {@link #estimateCost} and {@link #assessCause} spend on hops. */
+  static long estimateHopCost(LossExplainer explainer, LossCause cause) {
+    return (long)
+        explainer.flows.sumCrossings(
+            cause, (_, entry, _) -> HOP_COST * entry.path().directedLinks().length);
+  }
+
+  /** Returns the other links that enough of the cause's flows may cross, in ascending order. */
+  private IntStream listSharedLinks() {
+    return sharedWeights
+        .keySet()
+        .intStream()
+        .filter(
+            link ->
+                link != cause.directedLink()
+                    && sharedWeights.get(link) >= MIN_SHARED_FLOWS * weight)
+        .sorted();
+  }
+
   private void addFlow(int index, TracedFlows.Entry entry, double probability) {
     double addedShare = cause.sackShare() * probability;
     double posterior = addedShare / (addedShare + explainer.getExpectedShare(index));
@@ -77,13 +107,11 @@ final class LossAssessor {
     double margin = alternatives.isEmpty() ? Double.POSITIVE_INFINITY : 0;
     // The cause's own ratio is from before later causes and the last background fit.
     double logRatio = explainer.fitShare(cause, exposure).logRatio();
-    for (int link : sharedWeights.keySet().intStream().sorted().toArray()) {
-      if (link != cause.directedLink() && sharedWeights.get(link) >= MIN_SHARED_FLOWS * weight) {
-        double linkMargin = removeScale(logRatio - fitAlternative(link).logRatio());
-        margin = Math.min(margin, linkMargin);
-        if (linkMargin < MIN_MARGIN && !alternatives.contains(link)) {
-          alternatives.add(link);
-        }
+    for (int link : listSharedLinks().toArray()) {
+      double linkMargin = removeScale(logRatio - fitAlternative(link).logRatio());
+      margin = Math.min(margin, linkMargin);
+      if (linkMargin < MIN_MARGIN && !alternatives.contains(link)) {
+        alternatives.add(link);
       }
     }
     double ackFlowCount = Math.max(flowCount, exposure * cause.countWindows());

@@ -1,5 +1,7 @@
 package io.waveline.detector.sampling;
 
+import io.waveline.detector.budget.Stage;
+import io.waveline.detector.budget.WorkBudget;
 import io.waveline.detector.scoring.FastLog;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -7,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
@@ -46,10 +49,19 @@ final class LossExplainer {
   /** Keeps the fitted share finite on a link without counted records. */
   private static final double MIN_EXPOSURE = 0.1;
 
+  // The operations of a fit and its test: the constant part, and for each flow of the link.
+  private static final int FIT_COST = 200;
+  private static final int CROSSING_COST = 20;
+
+  /** The selection leaves this share of the remaining operations to the assessment. */
+  private static final double ASSESSMENT_SHARE = 0.3;
+
   final TracedFlows flows;
   final List<LossWindow> windows;
   final List<LossCause> causes = new ArrayList<>();
   private final IntToDoubleFunction exposure;
+  private final WorkBudget budget;
+  private final long reservedOperationCount;
   private final double[] backgroundShares;
 
   /** By entry: what the selected causes add to its rate. */
@@ -58,7 +70,14 @@ final class LossExplainer {
   private double meanBackgroundShare;
 
   /** {@code exposure} gives a directed link's flows with a sampled ACK in one window. */
-  LossExplainer(List<LossWindow> windows, TracedFlows flows, IntToDoubleFunction exposure) {
+  LossExplainer(
+      List<LossWindow> windows,
+      TracedFlows flows,
+      IntToDoubleFunction exposure,
+      WorkBudget budget) {
+    this.budget = budget;
+    reservedOperationCount =
+        (long) (ASSESSMENT_SHARE * budget.getRemainingCount(Stage.SAMPLED_LOSS));
     this.windows = windows;
     this.flows = flows;
     this.exposure = exposure;
@@ -133,8 +152,30 @@ final class LossExplainer {
                     + BACKGROUND_PRIOR_COUNT / meanBackgroundShare));
   }
 
+  /** Returns the operations of fitting {@code directedLink} once. */
+  long estimateFitCost(int directedLink) {
+    return FIT_COST + (long) CROSSING_COST * flows.getCrossings(directedLink).indexes().size();
+  }
+
+  private long getAvailableCount() {
+    return budget.getRemainingCount(Stage.SAMPLED_LOSS) - reservedOperationCount;
+  }
+
+  /** Spends the operations of a fit of {@code directedLink}, or defers it and returns false. */
+  private boolean admitFit(int directedLink) {
+    return !budget
+        .admitTasks(
+            Stage.SAMPLED_LOSS, List.of(directedLink), this::estimateFitCost, getAvailableCount())
+        .isEmpty();
+  }
+
+  /** A cause whose fit is deferred keeps its share. */
   private void refitCauses() {
     for (int index = 0; index < causes.size(); ) {
+      if (!admitFit(causes.get(index).directedLink())) {
+        index++;
+        continue;
+      }
       LossCause cause = causes.remove(index);
       applyCause(cause, -1);
       LossCause refitted = fitLink(cause.directedLink());
@@ -145,7 +186,10 @@ final class LossExplainer {
     }
   }
 
-  /** A cause only lowers the gain of the others, so a fit is repeated only when it leads. */
+  /**
+   * A cause only lowers the gain of the others, so a fit is repeated only when it leads. The links
+   * with the highest share of lossy flows have priority for their first fit.
+   */
   private boolean addCauses() {
     int previousCount = causes.size();
     IntSet selectedLinks = IntOpenHashSet.toSet(causes.stream().mapToInt(LossCause::directedLink));
@@ -154,19 +198,33 @@ final class LossExplainer {
             Comparator.comparingDouble(LossCause::logRatio)
                 .reversed()
                 .thenComparingInt(LossCause::directedLink));
-    flows
-        .crossingsByLink
-        .keySet()
-        .intStream()
-        .filter(
-            link ->
-                !selectedLinks.contains(link)
-                    && flows.getCrossings(link).indexes().size() >= MIN_CROSSING_COUNT)
-        .mapToObj(this::fitLink)
+    List<Integer> links =
+        flows
+            .crossingsByLink
+            .keySet()
+            .intStream()
+            .filter(
+                link ->
+                    !selectedLinks.contains(link)
+                        && flows.getCrossings(link).indexes().size() >= MIN_CROSSING_COUNT)
+            .mapToObj(link -> Map.entry(link, flows.getWeight(link) / getExposure(link)))
+            .sorted(
+                Map.Entry.<Integer, Double>comparingByValue(Comparator.reverseOrder())
+                    .thenComparing(Map.Entry::getKey))
+            .map(Map.Entry::getKey)
+            .toList();
+    budget
+        .admitTasks(Stage.SAMPLED_LOSS, links, this::estimateFitCost, getAvailableCount() / 2)
+        .stream()
+        .map(this::fitLink)
         .filter(this::isSignificant)
         .forEach(queue::add);
     while (!queue.isEmpty() && causes.size() < MAX_CAUSE_COUNT) {
-      LossCause cause = fitLink(queue.remove().directedLink());
+      int link = queue.remove().directedLink();
+      if (!admitFit(link)) {
+        continue;
+      }
+      LossCause cause = fitLink(link);
       if (!isSignificant(cause)) {
         continue;
       }

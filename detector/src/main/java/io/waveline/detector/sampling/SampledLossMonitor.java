@@ -2,6 +2,8 @@ package io.waveline.detector.sampling;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.budget.Stage;
+import io.waveline.detector.budget.WorkBudget;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.topology.TopologyChange;
@@ -174,8 +176,11 @@ public final class SampledLossMonitor {
         new LossExplainer(
             windows,
             flows,
-            link -> exposure.estimateFlowCount(link, flows.computeTunnelledShare(link)));
-    List<SampledLoss> losses = assessCauses(explainer);
+            link -> exposure.estimateFlowCount(link, flows.computeTunnelledShare(link)),
+            observation.budget());
+    List<SampledLoss> losses = assessCauses(explainer, observation.budget());
+    // A fault whose fit or assessment was deferred is missing from the losses, but not repaired.
+    boolean isComplete = !observation.budget().hasDeferredTasks(Stage.SAMPLED_LOSS);
     Set<Integer> lossyLinks =
         losses.stream()
             .flatMap(
@@ -189,7 +194,9 @@ public final class SampledLossMonitor {
                 (lossyLinks.contains(link) || observation.hidesRecovery(link >> 1))
                     ? 0
                     : fault.missingFlowCount
-                        + fault.sackShare * (float) exposure.countPresentFlows(link)));
+                        + (isComplete
+                            ? fault.sackShare * (float) exposure.countPresentFlows(link)
+                            : 0)));
     return losses;
   }
 
@@ -235,11 +242,21 @@ public final class SampledLossMonitor {
         busyLinks);
   }
 
-  private List<SampledLoss> assessCauses(LossExplainer explanation) {
+  private List<SampledLoss> assessCauses(LossExplainer explanation, WorkBudget budget) {
     causes.clear();
     List<SampledLoss> losses = new ArrayList<>();
     CauseOverlap overlap = new CauseOverlap(explanation);
-    for (LossCause cause : explanation.causes) {
+    List<LossCause> searched =
+        budget.admitTasks(
+            Stage.SAMPLED_LOSS,
+            explanation.causes,
+            cause -> LossAssessor.estimateHopCost(explanation, cause),
+            budget.getRemainingCount(Stage.SAMPLED_LOSS) / 2);
+    for (LossCause cause :
+        budget.admitTasks(
+            Stage.SAMPLED_LOSS,
+            searched,
+            cause -> LossAssessor.estimateCost(explanation, cause, overlap))) {
       SampledLoss loss = LossAssessor.assessCause(explanation, cause, overlap);
       if (loss.isOngoing()) {
         causes.put(cause.directedLink(), (float) cause.sackShare());

@@ -84,6 +84,11 @@ final class TracedFlows {
     double computeValue(int index, Entry entry, double probability);
   }
 
+  /** Returns the expected weight of the link's lossy flows. */
+  double getWeight(int directedLink) {
+    return weights.get(directedLink);
+  }
+
   /** Returns the share of the link's expected lossy flows that are tunnelled. */
   double computeTunnelledShare(int directedLink) {
     double tunnelledWeight = tunnelledWeights.get(directedLink);

@@ -2,6 +2,7 @@ package io.waveline.detector.volume;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.budget.Stage;
 import io.waveline.detector.conclusion.Conclusion;
 import io.waveline.detector.conclusion.FaultSource;
 import io.waveline.detector.conclusion.Measurement;
@@ -47,6 +48,9 @@ public final class CableMonitor implements FaultSource {
 
   /** More links with one deficit are those of a switch that was drained or stopped its export. */
   private static final int MAX_SET_SIZE = 4;
+
+  /** The operations of comparing a deficit with that of one other link. */
+  private static final int NEIGHBOR_COST = 10;
 
   private final CableScreen screen = new CableScreen();
 
@@ -120,23 +124,41 @@ public final class CableMonitor implements FaultSource {
     removeHealthyLinks();
     double minEvidence = Hypotheses.computeThreshold(topology) - CableScreen.SELECTION_EVIDENCE;
     markMovedLinks(minEvidence, isUnusedLink, observation);
+    List<Map.Entry<Integer, FlowDeficit>> faults = new ArrayList<>();
     deficits.forEach(
         (link, deficit) -> {
-          if (!mayBeFault(link, deficit, isUnusedLink, topology)
-              || deficit.evidence() < minEvidence / 2) {
-            return;
-          }
-          repairStates.put(link, false);
-          if (deficit.evidence() >= minEvidence && !observation.isUnobserved(link)) {
-            locateDeficit(link, deficit, topology)
-                .ifPresent(
-                    links -> {
-                      conclusions.put(
-                          link, createConclusion(deficit, links, observation.context()));
-                      getHistory(link).isNamed |= links.stream().noneMatch(observation::isExcluded);
-                    });
+          if (mayBeFault(link, deficit, isUnusedLink, topology)
+              && deficit.evidence() >= minEvidence / 2) {
+            repairStates.put(link, false);
+            if (deficit.evidence() >= minEvidence && !observation.isUnobserved(link)) {
+              faults.add(Map.entry(link, deficit));
+            }
           }
         });
+    for (Map.Entry<Integer, FlowDeficit> fault :
+        observation
+            .budget()
+            .admitTasks(
+                Stage.SWITCH_EVIDENCE,
+                faults,
+                fault -> estimateLocationCost(fault.getKey(), topology))) {
+      int link = fault.getKey();
+      locateDeficit(link, fault.getValue(), topology)
+          .ifPresent(
+              links -> {
+                conclusions.put(
+                    link, createConclusion(fault.getValue(), links, observation.context()));
+                getHistory(link).isNamed |= links.stream().noneMatch(observation::isExcluded);
+              });
+    }
+  }
+
+  /** {@link #locateDeficit} reads the links of both ends, and all flapping links. */
+  private long estimateLocationCost(int link, Topology topology) {
+    return (long) NEIGHBOR_COST
+        * (topology.getPortCount(topology.getSourceDevice(2 * link))
+            + topology.getPortCount(topology.getTargetDevice(2 * link))
+            + deficits.size());
   }
 
   private CableHistory getHistory(int link) {

@@ -3,6 +3,7 @@ package io.waveline.detector.sampling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
+import io.waveline.detector.budget.WorkBudget;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.tracing.LinkBundle;
 import java.util.ArrayList;
@@ -58,7 +59,10 @@ class CauseOverlapTest {
         IntStream.range(0, WINDOW_COUNT).mapToObj(this::createWindow).toList();
     LossExplainer explainer =
         new LossExplainer(
-            windows, new TracedFlows(windows, _ -> paths), link -> link == 0 ? 20 : 200);
+            windows,
+            new TracedFlows(windows, _ -> paths),
+            link -> link == 0 ? 20 : 200,
+            new WorkBudget(0));
     assertThat(explainer.causes).extracting(LossCause::directedLink).contains(0, 1);
     CauseOverlap overlap = new CauseOverlap(explainer);
     return explainer.causes.stream()

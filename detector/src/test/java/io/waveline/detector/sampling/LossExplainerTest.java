@@ -3,6 +3,7 @@ package io.waveline.detector.sampling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
+import io.waveline.detector.budget.WorkBudget;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.tracing.LinkBundle;
 import java.util.ArrayList;
@@ -32,7 +33,10 @@ class LossExplainerTest {
     LinkBundle path = new LinkBundle(new int[] {0, 2}, new float[] {0.5f, 0.5f});
     LossExplainer explainer =
         new LossExplainer(
-            windows, new TracedFlows(windows, _ -> Collections.nCopies(50, path)), _ -> 200);
+            windows,
+            new TracedFlows(windows, _ -> Collections.nCopies(50, path)),
+            _ -> 200,
+            new WorkBudget(0));
     LossCause fitted = explainer.causes.getFirst();
     LossCause stale = new LossCause(0, 0, 0, fitted.sackShare(), fitted.logRatio() + 30);
     assertThat(
@@ -72,7 +76,7 @@ class LossExplainerTest {
                         flow ->
                             new LinkBundle(new int[] {flow.key().sourcePort()}, new float[] {1}))
                     .toList());
-    assertThat(new LossExplainer(windows, traced, _ -> 20).causes)
+    assertThat(new LossExplainer(windows, traced, _ -> 20, new WorkBudget(0)).causes)
         .extracting(LossCause::directedLink)
         .containsExactly(FAULTY_LINK);
   }
