@@ -173,6 +173,11 @@ public final class MaintenanceTies {
     return balance > 0;
   }
 
+  /** Callers do not modify the result. */
+  public BitSet getTiedLinks() {
+    return tiedLinks;
+  }
+
   /** Returns whether {@code link} is in maintenance, and carries nothing in the latest window. */
   public boolean isUnused(int link) {
     return settledMsByLink.containsKey(link);
