@@ -4,17 +4,25 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static io.waveline.detector.TestFabric.slowLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.detector.step.CheckpointPartitioner;
+import io.waveline.detector.step.PartitionedCheckpoint;
+import io.waveline.fabric.Topology;
+import io.waveline.window.checkpoint.Checkpoint;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointMigrationTest {
   private static final String ALARMED_LINK = "rack1-spine2";
   private static final String DEGRADING_LINK = "rack4-spine0";
 
-  /** Version 2 of the analysis wrote the file after the same 18 windows that precede it here. */
-  @Test
-  void keepsAnOpenAlarmAndNamesAFaultThatIsUnderWay() throws IOException {
+  /** Each release wrote its file after the same 18 windows that precede it here. */
+  @ParameterizedTest
+  @ValueSource(strings = {"version-2", "d35e9d7", "a09a53a7", "a712c322", "e9d04f72"})
+  void keepsAnOpenAlarmAndNamesAFaultThatIsUnderWay(String release) throws IOException {
     Consumer<TestFabric.Flow> newFault =
         TestFabric.slowFlows(
             flow ->
@@ -26,7 +34,7 @@ class CheckpointMigrationTest {
             .runWindows(5, slowLink(ALARMED_LINK))
             .runWindows(1, bothFaults);
     assertThat(fabric.listAlarmChanges()).containsExactly(ALARMED_LINK + " raised");
-    fabric.loadCheckpoint("checkpoint-version-2.gz");
+    fabric.loadCheckpoint("checkpoint-" + release + ".gz");
 
     fabric.runWindows(1, bothFaults);
     assertThat(fabric.verdicts.getLast().details().diagnostics().warmingUp()).isFalse();
@@ -36,5 +44,28 @@ class CheckpointMigrationTest {
     assertThat(fabric.listAlarmChanges())
         .containsExactly(
             ALARMED_LINK + " raised", DEGRADING_LINK + " raised", ALARMED_LINK + " RECOVERED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"version-2", "d35e9d7", "a09a53a7", "a712c322", "e9d04f72"})
+  void joiningIsTheInverseOfSplitting(String release) throws IOException {
+    TestFabric fabric = new TestFabric();
+    fabric.loadCheckpoint("checkpoint-" + release + ".gz");
+    Topology topology = fabric.createContext().topology();
+    PartitionedCheckpoint split =
+        CheckpointPartitioner.splitCheckpoint(Checkpoint.decode(fabric.checkpoint), topology);
+
+    Checkpoint joined = CheckpointPartitioner.joinPartitions(split, topology);
+
+    assertThat(joined.readParts(Checkpoint.PartKind.POD)).isEmpty();
+    assertThat(encodeParts(CheckpointPartitioner.splitCheckpoint(joined, topology)))
+        .containsExactlyElementsOf(encodeParts(split));
+  }
+
+  private static List<byte[]> encodeParts(PartitionedCheckpoint state) {
+    return Stream.of(state.exporters(), state.pods())
+        .flatMap(List::stream)
+        .map(Checkpoint::encode)
+        .toList();
   }
 }

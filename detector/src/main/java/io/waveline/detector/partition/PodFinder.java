@@ -14,17 +14,22 @@ import java.util.function.IntPredicate;
 final class PodFinder {
   private static final int MAX_POD_TIER = 2;
 
-  /** A leaf-spine fabric is one connected component, so a pod also ends at this many links. */
+  /**
+   * A leaf-spine fabric is one connected component, so a pod also ends after the rack that gives it
+   * this many links.
+   */
   private static final int MAX_POD_LINK_COUNT = 8_192;
 
   private PodFinder() {}
 
   static List<LinkRange> findPods(Topology topology) {
     int switchCount = topology.getSwitchCount();
-    int[] lastConnectedSwitches = findLastConnectedSwitches(topology);
+    int[] lastConnectedSwitches = findLastConnectedSwitches(topology, topology.getLinkCount());
+    int[] lastRackSwitches = findLastConnectedSwitches(topology, topology.getHostLinkCount());
     List<LinkRange> pods = new ArrayList<>();
     LinkRange pod = createEmptyRange(topology);
     int lastConnected = 0;
+    int lastOfRack = 0;
     for (int device = 0; device < switchCount; device++) {
       LinkRange links = findLinks(topology, device, pod);
       boolean isInCore =
@@ -34,22 +39,24 @@ final class PodFinder {
         pod = links;
       } else if (links.region() != pod.region()
           || (device > lastConnected && !isInCore)
-          || pod.getLinkCount() >= MAX_POD_LINK_COUNT) {
+          || (device > lastOfRack && pod.getLinkCount() >= MAX_POD_LINK_COUNT)) {
         pods.add(pod);
         pod = links;
       } else {
         pod = pod.extendTo(links);
       }
       lastConnected = Math.max(lastConnected, lastConnectedSwitches[device]);
+      lastOfRack = Math.max(lastOfRack, lastRackSwitches[device]);
     }
     pods.add(pod);
     return List.copyOf(pods);
   }
 
-  private static int[] findLastConnectedSwitches(Topology topology) {
+  /** Returns, by switch, the last switch that a link below {@code endLink} connects it with. */
+  private static int[] findLastConnectedSwitches(Topology topology, int endLink) {
     int[] lastSwitches = new int[topology.getSwitchCount()];
     Arrays.setAll(lastSwitches, device -> device);
-    for (int link = topology.getHostCount(); link < topology.getLinkCount(); link++) {
+    for (int link = topology.getHostCount(); link < endLink; link++) {
       int lower = getOwningSwitch(topology, link);
       int upper = topology.getTargetDevice(2 * link);
       if (topology.getTier(upper) <= MAX_POD_TIER

@@ -1,6 +1,5 @@
 package io.waveline.benchmarks;
 
-import io.waveline.benchmarks.LocalizerBenchmark.RecordedWindow;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.detector.step.InProcessStep;
@@ -17,9 +16,7 @@ import io.waveline.window.WindowContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -32,10 +29,7 @@ import java.util.function.Consumer;
 public final class StepBenchmark {
   private StepBenchmark() {}
 
-  /**
-   * The arguments are the dataset's directory, and optionally a file in which the workers' answers
-   * are recorded for {@link LocalizerBenchmark}. A window must be smaller than 2 GiB.
-   */
+  /** The argument is the dataset's directory. A window must be smaller than 2 GiB. */
   public static void main(String[] arguments) throws IOException {
     Path dataset = Path.of(arguments[0]);
     Topology topology = Topology.load(dataset);
@@ -44,7 +38,6 @@ public final class StepBenchmark {
     TreeMap<Long, BinaryWriter> batches = new TreeMap<>();
     Consumer<String> warnings = System.err::println;
     byte[] checkpoint = {};
-    List<RecordedWindow> recording = new ArrayList<>();
     try (RouteFeedReader routes = RouteFeedReader.open(dataset.resolve("routes.jsonl"), topology);
         CaptureFeed feed =
             new CaptureFeed(
@@ -59,29 +52,18 @@ public final class StepBenchmark {
         if (!batches.isEmpty() && feed.getWatermarkMs() >= batches.firstKey() + Windows.LENGTH_MS) {
           long startMs = batches.firstKey();
           history.apply(routes.readThrough(settings.getRoutingToMs(startMs)));
-          RecordedWindow window = new RecordedWindow(startMs, new ArrayList<>());
-          if (arguments.length > 1) {
-            recording.add(window);
-          }
           checkpoint =
               runStep(
                   WindowContext.create(startMs, topology, topology, history, settings),
                   checkpoint,
-                  batches.pollFirstEntry().getValue().toByteArray(),
-                  window.answers());
+                  batches.pollFirstEntry().getValue().toByteArray());
           System.gc();
         }
       }
     }
-    if (arguments.length > 1) {
-      Files.write(
-          Path.of(arguments[1]),
-          new BinaryWriter().writeList(recording, RecordedWindow::writeTo).toByteArray());
-    }
   }
 
-  private static byte[] runStep(
-      WindowContext context, byte[] checkpoint, byte[] batch, List<byte[]> answers) {
+  private static byte[] runStep(WindowContext context, byte[] checkpoint, byte[] batch) {
     long startNs = getCpuTimeNs();
     LongArrayList roundTimesNs = new LongArrayList();
     WindowWorker worker = new WindowWorker(context, List.of(batch));
@@ -91,7 +73,6 @@ public final class StepBenchmark {
       long roundStartNs = getCpuTimeNs();
       byte[] answer = worker.answer(query);
       roundTimesNs.add(getCpuTimeNs() - roundStartNs);
-      answers.add(answer);
       localizer.accept(List.of(answer));
     }
     WindowResult result = localizer.getResult();

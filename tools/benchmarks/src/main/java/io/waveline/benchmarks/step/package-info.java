@@ -1,0 +1,2 @@
+/** Measures how a window's work is divided between the localizer and the partitions. */
+package io.waveline.benchmarks.step;
