@@ -111,17 +111,16 @@ class SaturatedSiteLinksTest {
         .hasSizeGreaterThanOrEqualTo(3);
   }
 
-  /**
-   * Seed 8 also loses an owner, seed 10 is the slowest of 32, and seed 13 lags before the outage.
-   */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 8, 10, 13})
+  /** Which of these seeds known-32 delays changes with any message, so they are one test. */
+  @Test
   @ExpectedFailure(bug = "known-32", message = "unpublished windows")
-  void publishesEveryLargeBacklogOverLinksThatDropThreeTenthsOfThePackets(int seed) {
-    Result result = runOutage(seed, 0.3, HIGH_COPY_COUNT, /* isLive= */ false);
+  void publishesEveryLargeBacklogOverLinksThatDropThreeTenthsOfThePackets() {
+    for (int seed : new int[] {1, 8, 10, 13}) {
+      Result result = runOutage(seed, 0.3, HIGH_COPY_COUNT, /* isLive= */ false);
 
-    assertBacklogIsPublished(result);
-    assertThat(result.minOwnerCount()).isEqualTo(NODE_COUNT);
+      assertBacklogIsPublished(result);
+      assertThat(result.minOwnerCount()).isEqualTo(NODE_COUNT);
+    }
   }
 
   @Test

@@ -66,6 +66,18 @@ class StageTimesTest {
   }
 
   @Test
+  void senderWithoutRecordsStartsNoDelay() {
+    TestSender sender = startSender();
+    cluster.startSender("routes", 0, 0).advanceWatermark(2);
+    cluster.simulation.runFor(3_000);
+
+    sender.sendWindows(1, 2);
+
+    assertThat(getState().getSenders()).hasSize(2);
+    assertThat(Timings.computeDelayMs(awaitTiming(1))).isLessThan(TOLERANCE_MS);
+  }
+
+  @Test
   void namesTheRouteFeed() {
     cluster.commitRoutes(getWindowStartMs(2) - 1);
     TestSender sender = cluster.startSender();

@@ -37,7 +37,8 @@ final class InputArrivals {
   /** {@code deliveredMs} is the watermark of all senders, including {@code heartbeat}. */
   void recordHeartbeat(Frame.Heartbeat heartbeat, long deliveredMs) {
     String source = "sender " + Long.toHexString(heartbeat.senderId());
-    if (heartbeat.attempt() == attempt) {
+    // A sender without records allows for no lateness, so its watermark leads.
+    if (heartbeat.attempt() == attempt && heartbeat.firstWindowMs() != Frame.NO_TIME) {
       recordAdvance(firstSender, heartbeat.watermarkMs(), source);
       recordAdvance(liveInput, heartbeat.liveWatermarkMs(), source);
     }
