@@ -77,7 +77,7 @@ final class FilterRound implements DetectorRound {
   public DetectorPhase accept(
       WindowContext context, List<BinaryReader> summaries, List<LinkReply> replies) {
     view.links().addRows(replies);
-    FilterReply filtered = FilterReply.merge(replies, rankedLinks);
+    FilterReply filtered = FilterReply.merge(replies, rankedLinks, context.topology());
     DetectorState state = scope.getState();
     state.peers().measureShifts(counted.histograms());
     if (coverage.isComplete()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.budget.WorkBudget;
 import io.waveline.detector.deficit.DeficitMonitor;
 import io.waveline.detector.deficit.DeficitQuery;
 import io.waveline.detector.deficit.DeficitSample;
@@ -122,7 +123,8 @@ class PacketDeficitTest {
       }
       DeficitSample sample = new DeficitSample();
       sample.addFrom(new BinaryReader(sampleRecords(delivered, monitor.getQuery())));
-      losses = monitor.advanceWindow(sample, context, new BitSet());
+      losses =
+          monitor.advanceWindow(sample, context, new BitSet(), new WorkBudget(context.startMs()));
       monitor = DeficitMonitor.readFrom(new BinaryReader(encode(monitor::writeTo)));
     }
     return losses;

@@ -25,6 +25,14 @@ public final class FairOrder {
     return sortIndexes(items, getLink, topology).mapToObj(items::get).toList();
   }
 
+  /** The same for groups of which each item has one. */
+  public static <T> List<T> interleaveByGroup(List<T> items, ToIntFunction<T> getGroup) {
+    Int2IntOpenHashMap countsByGroup = new Int2IntOpenHashMap();
+    return sortByRound(items, item -> countsByGroup.addTo(getGroup.applyAsInt(item), 1))
+        .mapToObj(items::get)
+        .toList();
+  }
+
   /**
    * Returns up to {@code maxCount} of {@code items} in their order: the strongest for one half, and
    * the first of {@link #interleaveByDevice} for the other.
@@ -49,14 +57,21 @@ public final class FairOrder {
   private static <T> IntStream sortIndexes(
       List<T> items, ToIntFunction<T> getLink, Topology topology) {
     Int2IntOpenHashMap countsByDevice = new Int2IntOpenHashMap();
-    long[] keys = new long[items.size()];
-    for (int index = 0; index < keys.length; index++) {
-      int directedLink = 2 * getLink.applyAsInt(items.get(index));
-      long round =
-          Math.max(
+    return sortByRound(
+        items,
+        item -> {
+          int directedLink = 2 * getLink.applyAsInt(item);
+          return Math.max(
               countsByDevice.addTo(topology.getSourceDevice(directedLink), 1),
               countsByDevice.addTo(topology.getTargetDevice(directedLink), 1));
-      keys[index] = round << Integer.SIZE | index;
+        });
+  }
+
+  /** Returns the indexes of {@code items}, for which it calls {@code assignRound} in order. */
+  private static <T> IntStream sortByRound(List<T> items, ToIntFunction<T> assignRound) {
+    long[] keys = new long[items.size()];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = (long) assignRound.applyAsInt(items.get(index)) << Integer.SIZE | index;
     }
     Arrays.sort(keys);
     return Arrays.stream(keys).mapToInt(key -> (int) key);

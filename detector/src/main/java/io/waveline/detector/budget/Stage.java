@@ -21,12 +21,12 @@ public enum Stage {
   DECISIONS(100_000_000),
   /** The fits of competing causes to the samples. */
   ATTRIBUTION(400_000_000),
-  /** The links whose port counters, missing traffic or cable shares are tested. */
+  /** The links whose missing traffic or missing share of a bundle is located. */
   SWITCH_EVIDENCE(50_000_000),
   /** The fits of links to the lossy flows among sampled headers. */
   SAMPLED_LOSS(100_000_000),
   /** The fits of links and switches to packet deficits. */
-  DEFICITS(50_000_000),
+  DEFICITS(100_000_000),
   /** The drain advice for new alarms and explained links. It runs on one thread. */
   DRAIN_ADVICE(50_000_000),
   /** The explanations of links in the verdict. */

@@ -1,13 +1,14 @@
 package io.waveline.detector.candidate;
 
-import static io.waveline.detector.rounds.LinkCounts.CHANNEL_COUNT;
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.attribution.causes.QueueDepths;
 import io.waveline.detector.baseline.CandidateFilter;
-import io.waveline.detector.baseline.NullModel;
+import io.waveline.detector.budget.FairOrder;
+import io.waveline.detector.budget.Stage;
+import io.waveline.detector.budget.WorkBudget;
 import io.waveline.detector.lifecycle.Advisories;
 import io.waveline.detector.lifecycle.OpenAlarm;
 import io.waveline.detector.lifecycle.RemovedAlarms;
@@ -22,7 +23,6 @@ import io.waveline.detector.observation.Observation;
 import io.waveline.detector.ports.LinkPorts;
 import io.waveline.detector.rounds.EvidenceQuery;
 import io.waveline.detector.rounds.LinkCounts;
-import io.waveline.detector.rounds.OutlierFlow;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.topology.TopologyChange;
@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -54,20 +55,12 @@ public final class Watchlist implements WatchedLinks {
   /** From this score on, the links that are tied with a candidate are on the watchlist. */
   static final double MIN_COMPARED_SCORE = 8;
 
-  /** The outliers fetched for each channel and band of a candidate, and about the most in total. */
-  private static final double MAX_CELL_FLOW_COUNT = 128;
-
-  private static final double MAX_FLOW_COUNT = 200_000;
-
-  /**
-   * Outside this many strongest candidates, fewer outliers are fetched: in a surge, only as many as
-   * at the usual traffic. Mild ones are most of the flows, but say little about a link whose excess
-   * is in the deeper bands.
-   */
+  /** Outside this many strongest candidates, {@link HashLimits} fetches fewer outliers. */
   private static final int UNTHINNED_CANDIDATE_COUNT = 192;
 
-  private static final double THINNED_CELL_FLOW_COUNT = 8;
-  private static final double MIN_DEEP_EVIDENCE = 4;
+  // The operations of ranking a link, and of decoding, updating and encoding a candidate.
+  private static final int HIT_COST = 100;
+  private static final int CANDIDATE_COST = 5000;
 
   /**
    * The outliers of a link with this evidence and this multiple of its expected count are not
@@ -142,18 +135,9 @@ public final class Watchlist implements WatchedLinks {
                         + (candidate.isCause() ? candidate.getPriority() : 0)));
     addTiedLinks(ranks);
     Arrays.stream(leadingLinks).forEach(link -> ranks.put(link, Double.MAX_VALUE));
-    hits.forEach(hit -> ranks.merge(hit.link(), hit.score(), Math::max));
-    long limit =
-        MAX_CANDIDATE_COUNT
-            + ranks.values().stream().filter(rank -> rank == Double.MAX_VALUE).count();
-    List<Integer> rankedLinks =
-        ranks.entrySet().stream()
-            .sorted(
-                Map.Entry.<Integer, Double>comparingByValue(Comparator.reverseOrder())
-                    .thenComparing(Map.Entry::getKey))
-            .map(Map.Entry::getKey)
-            .toList();
-    rankedLinks.stream().skip(limit).forEach(ranks::remove);
+    admitHits(hits, observation.budget())
+        .forEach(hit -> ranks.merge(hit.link(), hit.score(), Math::max));
+    List<Integer> rankedLinks = evictLinks(ranks, observation);
     candidates.keySet().retainAll(ranks.keySet());
     for (CandidateFilter.Hit hit : hits) {
       if (ranks.containsKey(hit.link()) && !candidates.containsKey(hit.link())) {
@@ -170,15 +154,46 @@ public final class Watchlist implements WatchedLinks {
     candidates.keySet().forEach(observation.model()::adaptToLink);
     int[] links = candidates.keySet().stream().mapToInt(Integer::intValue).toArray();
     BitSet thinnedLinks = new BitSet();
-    rankedLinks.stream()
-        .limit(limit)
-        .skip(limit - MAX_CANDIDATE_COUNT + UNTHINNED_CANDIDATE_COUNT)
-        .forEach(thinnedLinks::set);
+    rankedLinks.stream().skip(UNTHINNED_CANDIDATE_COUNT).forEach(thinnedLinks::set);
     return new EvidenceQuery(
         links,
-        computeHashLimits(links, thinnedLinks, observation),
+        HashLimits.computeHashLimits(listCandidates(), thinnedLinks, observation),
         findExcludedLinks(links, observation),
         SampleRequests.createRequests(candidates.values(), observation));
+  }
+
+  /** A hit that is deferred keeps its sums in the candidate filter. */
+  private static List<CandidateFilter.Hit> admitHits(
+      List<CandidateFilter.Hit> hits, WorkBudget budget) {
+    return budget.admitTasks(
+        Stage.CANDIDATES,
+        hits.stream().sorted(Comparator.comparingDouble(hit -> -hit.score())).toList(),
+        _ -> HIT_COST,
+        budget.getRemainingCount(Stage.CANDIDATES) - (long) CANDIDATE_COST * MAX_CANDIDATE_COUNT);
+  }
+
+  /**
+   * Removes the links beyond the bound from {@code ranks}, and returns the others from the
+   * strongest. Links with an alarm or an advisory are neither removed nor returned.
+   */
+  private static List<Integer> evictLinks(Map<Integer, Double> ranks, Observation observation) {
+    List<Integer> rankedLinks =
+        ranks.entrySet().stream()
+            .filter(entry -> entry.getValue() < Double.MAX_VALUE)
+            .sorted(
+                Map.Entry.<Integer, Double>comparingByValue(Comparator.reverseOrder())
+                    .thenComparing(Map.Entry::getKey))
+            .map(Map.Entry::getKey)
+            .toList();
+    List<Integer> keptLinks =
+        FairOrder.selectItems(
+            rankedLinks, MAX_CANDIDATE_COUNT, link -> link, observation.getTopology());
+    Set<Integer> keptSet = Set.copyOf(keptLinks);
+    rankedLinks.stream().filter(link -> !keptSet.contains(link)).forEach(ranks::remove);
+    WorkBudget budget = observation.budget();
+    budget.spendOperations(Stage.CANDIDATES, (long) CANDIDATE_COST * keptLinks.size());
+    budget.addDeferredTasks(Stage.CANDIDATES, rankedLinks.size() - keptLinks.size());
+    return keptLinks;
   }
 
   /**
@@ -236,65 +251,6 @@ public final class Watchlist implements WatchedLinks {
         .headMap(topology.getHostLinkCount())
         .forEach((link, candidate) -> links.set(link, candidate.getSample() != null));
     return links;
-  }
-
-  /**
-   * It ignores this window's mild outliers: thinning only those that are few would bias the score.
-   */
-  private boolean hasDeepExcess(int link, Observation observation) {
-    Candidate candidate = Objects.requireNonNull(candidates.get(link));
-    if (candidate.getEpisode().windowCount > 0) {
-      return candidate.getEpisode().findStrongestBand(candidate.getPattern()) > Severity.MILD;
-    }
-    double evidence = 0;
-    for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
-      for (int band = Severity.MEDIUM; band < BAND_COUNT; band++) {
-        evidence += observation.computeExcessEvidence(link, channel, band);
-      }
-    }
-    return evidence >= MIN_DEEP_EVIDENCE;
-  }
-
-  private int[] computeHashLimits(int[] links, BitSet thinnedLinks, Observation observation) {
-    double[] maxCounts = new double[links.length * BAND_COUNT];
-    for (int index = 0; index < maxCounts.length; index++) {
-      for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
-        maxCounts[index] =
-            Math.max(
-                maxCounts[index],
-                observation
-                    .counts()
-                    .getOutlierCount(links[index / BAND_COUNT], channel, index % BAND_COUNT));
-      }
-    }
-    double cellLimit = MAX_CELL_FLOW_COUNT;
-    while (cellLimit > 16 && estimateFlowCount(maxCounts, cellLimit) > MAX_FLOW_COUNT) {
-      cellLimit /= 2;
-    }
-    NullModel model = observation.model();
-    double surgeFactor = model.isTrafficShifted() ? Math.max(1, model.getArrivalFactor()) : 1;
-    int mildStride = observation.counts().getMildStride();
-    int[] hashLimits = new int[maxCounts.length];
-    for (int index = 0; index < maxCounts.length; index++) {
-      int link = links[index / BAND_COUNT];
-      double limit = cellLimit;
-      if (thinnedLinks.get(link)) {
-        limit =
-            index % BAND_COUNT == Severity.MILD && hasDeepExcess(link, observation)
-                ? THINNED_CELL_FLOW_COUNT
-                : Math.clamp(maxCounts[index] / surgeFactor, THINNED_CELL_FLOW_COUNT, cellLimit);
-      }
-      hashLimits[index] =
-          Math.min(
-              OutlierFlow.HASH_RANGE / (index % BAND_COUNT == Severity.MILD ? mildStride : 1),
-              (int) (OutlierFlow.HASH_RANGE * (limit / Math.max(limit, maxCounts[index]))));
-    }
-    return hashLimits;
-  }
-
-  private static double estimateFlowCount(double[] maxCounts, double cellLimit) {
-    return 3
-        * Arrays.stream(maxCounts).map(count -> Math.min(count, cellLimit)).reduce(0, Double::sum);
   }
 
   private BitSet findExcludedLinks(int[] links, Observation observation) {

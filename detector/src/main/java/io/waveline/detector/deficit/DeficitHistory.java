@@ -15,7 +15,7 @@ import java.util.Set;
  * The recent passages with a deficit, and the sums of all passages of the sites that they cross.
  */
 final class DeficitHistory {
-  private static final int WINDOW_COUNT = 18;
+  static final int WINDOW_COUNT = 18;
 
   /** By age in windows. */
   private final List<List<PathSegment>> deficits = new ArrayList<>();

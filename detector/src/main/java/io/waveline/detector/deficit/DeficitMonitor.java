@@ -2,6 +2,8 @@ package io.waveline.detector.deficit;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.budget.Stage;
+import io.waveline.detector.budget.WorkBudget;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
@@ -9,7 +11,9 @@ import io.waveline.window.WindowContext;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The localizer's state for packet deficits. Its indexes refer to one topology. */
@@ -34,6 +38,9 @@ public final class DeficitMonitor {
   /** A lost first packet delays the later switch's record by a retransmission timeout. */
   private static final long RETRANSMISSION_MS = 1000;
 
+  /** The operations of adding a passage to one of its sites. */
+  private static final int CROSSING_COST = 4;
+
   private final RecordMatcher matcher = new RecordMatcher();
   private final HealthyRates rates = new HealthyRates();
   private final DeficitHistory history = new DeficitHistory();
@@ -53,7 +60,7 @@ public final class DeficitMonitor {
    * @param distrustedSwitches those whose hash or interfaces contradict the inventory
    */
   public List<PacketLoss> advanceWindow(
-      DeficitSample sample, WindowContext context, BitSet distrustedSwitches) {
+      DeficitSample sample, WindowContext context, BitSet distrustedSwitches, WorkBudget budget) {
     List<MeteredFlow> records = sample.listRecords();
     int pendingCount = matcher.getPendingCount();
     List<List<MeteredFlow>> matches =
@@ -61,7 +68,8 @@ public final class DeficitMonitor {
     List<PathSegment> passages =
         matches.isEmpty()
             ? List.of()
-            : tracePassages(matches, new PathSegmentTracer(context, distrustedSwitches));
+            : admitPassages(
+                tracePassages(matches, new PathSegmentTracer(context, distrustedSwitches)), budget);
     Set<Integer> excludedSites = Set.copyOf(lossySites);
     rates.learnWindow(
         excludedSites.isEmpty()
@@ -84,7 +92,7 @@ public final class DeficitMonitor {
             estimatePriorityLimit(records, recordCount),
             selectFocusedSwitches(sites, context.topology()));
 
-    LossLocator.Result result = LossLocator.locateLosses(sites);
+    LossLocator.Result result = LossLocator.locateLosses(sites, budget);
     lossySites = result.sites().stream().filter(site -> site != Site.FABRIC.encode(0)).toList();
     return result.losses();
   }
@@ -114,6 +122,33 @@ public final class DeficitMonitor {
     return stride <= 1
         ? passages
         : passages.stream().filter(passage -> passage.hashHosts() % stride == 0).toList();
+  }
+
+  /**
+   * A deficit pays for its fits in all windows that keep it. The passages of a pair of hosts are
+   * admitted together, so that those with a deficit keep their share.
+   */
+  private static List<PathSegment> admitPassages(List<PathSegment> passages, WorkBudget budget) {
+    Map<Integer, Long> costsByPair = new TreeMap<>();
+    for (PathSegment passage : passages) {
+      long crossingCost =
+          CROSSING_COST
+              + (passage.hasDeficit() ? DeficitHistory.WINDOW_COUNT * SiteEvidence.MEMBER_COST : 0);
+      costsByPair.merge(passage.hashHosts(), crossingCost * passage.crossings().size(), Long::sum);
+    }
+    Set<Integer> admittedPairs =
+        budget
+            .admitTasks(
+                Stage.DEFICITS,
+                List.copyOf(costsByPair.entrySet()),
+                Map.Entry::getValue,
+                budget.getRemainingCount(Stage.DEFICITS) / 2)
+            .stream()
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    return passages.stream()
+        .filter(passage -> admittedPairs.contains(passage.hashHosts()))
+        .toList();
   }
 
   /**

@@ -1,8 +1,11 @@
 package io.waveline.detector.deficit;
 
+import io.waveline.detector.budget.Stage;
+import io.waveline.detector.budget.WorkBudget;
 import io.waveline.detector.deficit.SiteEvidence.Deficit;
 import io.waveline.window.verdict.Evidence;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,8 +34,11 @@ final class LossLocator {
 
   private LossLocator() {}
 
-  /** Selects among {@code sites}, which must be fitted, and are refitted. */
-  static Result locateLosses(List<SiteEvidence> sites) {
+  /**
+   * Selects among {@code sites}, which must be fitted, and are refitted. A site is only valid given
+   * all stronger ones, so the selection ends at the first that {@code budget} defers.
+   */
+  static Result locateLosses(List<SiteEvidence> sites, WorkBudget budget) {
     List<SiteEvidence> remaining = new ArrayList<>(sites);
     Result result = new Result(new ArrayList<>(), new ArrayList<>());
     for (int count = 0; count < MAX_SELECTED_COUNT && !remaining.isEmpty(); count++) {
@@ -42,7 +48,15 @@ final class LossLocator {
         break;
       }
       remaining.remove(best);
-      explainDeficits(best, remaining).ifPresent(result.losses::add);
+      IntSet sharingSites = best.findSharingSites();
+      long cost =
+          remaining.stream()
+              .mapToLong(site -> sharingSites.contains(site.site) ? site.estimateFitCost() : 1)
+              .sum();
+      if (!budget.admitTask(Stage.DEFICITS, cost)) {
+        break;
+      }
+      explainDeficits(best, remaining, sharingSites).ifPresent(result.losses::add);
       result.sites.add(best.site);
     }
     return result;
@@ -53,16 +67,14 @@ final class LossLocator {
    * alternative.
    */
   private static Optional<PacketLoss> explainDeficits(
-      SiteEvidence best, List<SiteEvidence> others) {
+      SiteEvidence best, List<SiteEvidence> others, IntSet sharingSites) {
     List<Deficit> deficits = best.listDeficits();
     double independentShare = best.computeIndependentShare();
     Int2IntOpenHashMap sharedCounts = new Int2IntOpenHashMap();
     for (Deficit deficit : deficits) {
       deficit.passage.crossings().forEach(crossing -> sharedCounts.addTo(crossing.site(), 1));
     }
-    for (Deficit deficit : best.explainDeficits()) {
-      deficit.passage.crossings().forEach(crossing -> sharedCounts.putIfAbsent(crossing.site(), 0));
-    }
+    best.explainDeficits();
     List<Integer> alternativeLinks = new ArrayList<>();
     double linkMargin = best.score;
     double widerMargin = best.score;
@@ -79,7 +91,7 @@ final class LossLocator {
           }
         }
       }
-      if (sharedCounts.containsKey(other.site)) {
+      if (sharingSites.contains(other.site)) {
         other.fitDeficits();
       }
     }

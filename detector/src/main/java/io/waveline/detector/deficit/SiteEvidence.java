@@ -2,6 +2,8 @@ package io.waveline.detector.deficit;
 
 import io.waveline.window.verdict.Evidence;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +30,9 @@ final class SiteEvidence {
 
   private record Member(Deficit deficit, float probability) {}
 
+  /** The operations of a fit, for each deficit and for each window. */
+  static final int MEMBER_COST = 6;
+
   final int site;
 
   /** The log-likelihood ratio at the latest {@link #fitDeficits}. */
@@ -51,6 +56,20 @@ final class SiteEvidence {
   /** Deficits must come in order of age. */
   void addDeficit(Deficit deficit, float probability) {
     members.add(new Member(deficit, probability));
+  }
+
+  /** Returns the operations of {@link #fitDeficits}. */
+  long estimateFitCost() {
+    return (long) MEMBER_COST * (members.size() + windows.size());
+  }
+
+  /** Returns the sites that any of this site's deficits cross. */
+  IntSet findSharingSites() {
+    IntSet sites = new IntOpenHashSet();
+    for (Member member : members) {
+      member.deficit.passage.crossings().forEach(crossing -> sites.add(crossing.site()));
+    }
+    return sites;
   }
 
   /** Computes the score from the deficits that no other site explains. */
@@ -126,10 +145,9 @@ final class SiteEvidence {
         .toList();
   }
 
-  /** Takes all of the site's deficits from the other sites, and returns them. */
-  List<Deficit> explainDeficits() {
+  /** Takes all of the site's deficits from the other sites. */
+  void explainDeficits() {
     members.forEach(member -> member.deficit.isExplained = true);
-    return members.stream().map(Member::deficit).toList();
   }
 
   double sumSinceOnset(ToDoubleFunction<SiteWindow> value) {

@@ -2,6 +2,7 @@ package io.waveline.detector.inference;
 
 import io.waveline.detector.attribution.causes.Cause.Category;
 import io.waveline.detector.attribution.causes.CountCause;
+import io.waveline.detector.budget.Stage;
 import io.waveline.detector.candidate.Candidate;
 import io.waveline.detector.candidate.Siblings;
 import io.waveline.detector.candidate.Watchlist;
@@ -41,6 +42,10 @@ public final class Reports {
   private static final int MAX_SET_SIZE = 64;
   private static final int MAX_EXPLANATION_COUNT = 40;
   private static final int MAX_SAMPLE_COUNT = 5;
+
+  // The operations of an explanation, and of ranking each slow flow for its samples.
+  private static final int EXPLANATION_COST = 25_000;
+  private static final int MEMBER_COST = 20;
 
   /** After this many windows, slow hosts are listed only in the diagnostics. */
   private static final int START_UP_SUSPECT_WINDOWS = 24;
@@ -169,7 +174,7 @@ public final class Reports {
                 assessment ->
                     getStatus(assessment) == Status.ALARM && !assessment.attribution().isEmpty())
             .count();
-    List<LinkExplanation> links =
+    List<Assessment> explained =
         assessments.stream()
             .filter(
                 assessment ->
@@ -180,6 +185,9 @@ public final class Reports {
                 Comparator.comparing(this::getStatus)
                     .thenComparing(assessment -> assessment.attribution().isEmpty()))
             .limit(Math.max(MAX_EXPLANATION_COUNT, raisedCount))
+            .toList();
+    List<LinkExplanation> links =
+        observation.budget().admitTasks(Stage.REPORTS, explained, Reports::estimateCost).stream()
             .map(this::explainLink)
             .map(this::markUnverifiedPosition)
             .toList();
@@ -200,6 +208,10 @@ public final class Reports {
             observation.isWarmingUp() ? 0 : Rounding.roundFigure(maxScore),
             diagnostics)
         .withWork(observation.budget().listWork());
+  }
+
+  private static long estimateCost(Assessment assessment) {
+    return EXPLANATION_COST + (long) MEMBER_COST * assessment.evidence().members.size();
   }
 
   private LinkExplanation markUnverifiedPosition(LinkExplanation explanation) {

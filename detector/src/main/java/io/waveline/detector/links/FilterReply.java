@@ -4,10 +4,12 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.baseline.CandidateFilter;
 import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.budget.FairOrder;
 import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.observation.Incasts;
 import io.waveline.detector.observation.LinkView;
+import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.LinkRows;
@@ -45,18 +47,18 @@ public record FilterReply(
     BitSet droppedLinks = new BitSet();
     VolumeDrop.findDroppedLinks(view).forEach(droppedLinks::set);
     return new FilterReply(
-        selectHits(hits, rankedLinks),
+        selectHits(hits, rankedLinks, view.getTopology()),
         Incasts.findFloodedLinks(view),
         findFullLinks(view, links),
         droppedLinks);
   }
 
-  public static FilterReply merge(List<LinkReply> replies, BitSet rankedLinks) {
+  public static FilterReply merge(List<LinkReply> replies, BitSet rankedLinks, Topology topology) {
     FilterReply merged =
         new FilterReply(new ArrayList<>(), new TreeMap<>(), new BitSet(), new BitSet());
     replies.forEach(reply -> merged.addFrom(new BinaryReader(reply.body())));
     return new FilterReply(
-        selectHits(merged.hits, rankedLinks),
+        selectHits(merged.hits, rankedLinks, topology),
         merged.floodedLinks,
         merged.fullDirectedLinks,
         merged.droppedDirectedLinks);
@@ -86,17 +88,28 @@ public record FilterReply(
     Arrays.stream(Codecs.readInts(reader)).forEach(droppedDirectedLinks::set);
   }
 
-  /** Omits the hits that rank below a full watchlist of others, and sorts the rest by link. */
+  /**
+   * Returns, sorted by link, the hits of {@code rankedLinks} and two watchlists of others: the
+   * strongest, and the strongest of each pod. Both keep a prefix of each pod's hits, so the result
+   * is the same for partitions of any size.
+   */
   private static List<CandidateFilter.Hit> selectHits(
-      List<CandidateFilter.Hit> hits, BitSet rankedLinks) {
-    return Stream.concat(
+      List<CandidateFilter.Hit> hits, BitSet rankedLinks, Topology topology) {
+    List<CandidateFilter.Hit> newHits =
+        hits.stream()
+            .filter(hit -> !rankedLinks.get(hit.link()))
+            .sorted(
+                Comparator.<CandidateFilter.Hit>comparingDouble(hit -> -hit.score())
+                    .thenComparingInt(CandidateFilter.Hit::link))
+            .toList();
+    PartitionLayout pods = PartitionLayout.of(topology, /* maxLinkCount= */ 1);
+    return Stream.of(
             hits.stream().filter(hit -> rankedLinks.get(hit.link())),
-            hits.stream()
-                .filter(hit -> !rankedLinks.get(hit.link()))
-                .sorted(
-                    Comparator.<CandidateFilter.Hit>comparingDouble(hit -> -hit.score())
-                        .thenComparingInt(CandidateFilter.Hit::link))
+            newHits.stream().limit(Watchlist.MAX_CANDIDATE_COUNT),
+            FairOrder.interleaveByGroup(newHits, hit -> pods.findLinkPartition(hit.link())).stream()
                 .limit(Watchlist.MAX_CANDIDATE_COUNT))
+        .flatMap(selected -> selected)
+        .distinct()
         .sorted(Comparator.comparingInt(CandidateFilter.Hit::link))
         .toList();
   }

@@ -175,7 +175,9 @@ public final class SwitchEvidence {
     BitSet opaqueSwitches = (BitSet) distrustedSwitches.clone();
     contradictedSwitches.forEach(opaqueSwitches::set);
     losses.clear();
-    for (PacketLoss loss : deficits.advanceWindow(sample, observation.context(), opaqueSwitches)) {
+    for (PacketLoss loss :
+        deficits.advanceWindow(
+            sample, observation.context(), opaqueSwitches, observation.budget())) {
       if (loss.lossRate() >= PortTraffic.MIN_LOSS_RATE && loss.isOngoing()) {
         int link = loss.directedLink() >> 1;
         losses.putIfAbsent(link, loss);

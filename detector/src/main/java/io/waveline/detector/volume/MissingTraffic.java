@@ -3,12 +3,14 @@ package io.waveline.detector.volume;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
+import io.waveline.detector.budget.Stage;
 import io.waveline.detector.conclusion.Conclusion;
 import io.waveline.detector.conclusion.FaultSource;
 import io.waveline.detector.conclusion.Measurement;
 import io.waveline.detector.localization.Location;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.policy.FaultEvidence.Source;
+import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.Symptom;
@@ -39,6 +41,9 @@ public final class MissingTraffic implements FaultSource {
 
   /** The links that an older drop began with may have left the set for reasons of their own. */
   private static final long MAX_AGE_MS = 45_000;
+
+  /** The operations of reading both directions of one other link. */
+  private static final int NEIGHBOR_COST = 10;
 
   /** By directed link. */
   private final TreeMap<Integer, VolumeDrop> drops = new TreeMap<>();
@@ -102,19 +107,44 @@ public final class MissingTraffic implements FaultSource {
     }
 
     conclusions.clear();
-    drops.forEach(
-        (link, drop) -> {
-          if (drop.isBlackhole()
-              && !drop.isRecovering(link, observation)
-              && observation.context().startMs() - drop.onsetMs() < MAX_AGE_MS) {
-            locateBlackhole(link, drop, observation)
-                .ifPresent(
-                    links ->
-                        conclusions.put(
-                            link >> 1,
-                            createConclusion(link, links, drop, observation.getTopology())));
-          }
-        });
+    Topology topology = observation.getTopology();
+    List<Map.Entry<Integer, VolumeDrop>> blackholes =
+        drops.entrySet().stream()
+            .filter(
+                entry ->
+                    entry.getValue().isBlackhole()
+                        && !entry.getValue().isRecovering(entry.getKey(), observation)
+                        && observation.context().startMs() - entry.getValue().onsetMs()
+                            < MAX_AGE_MS)
+            .toList();
+    for (Map.Entry<Integer, VolumeDrop> entry :
+        observation
+            .budget()
+            .admitTasks(
+                Stage.SWITCH_EVIDENCE,
+                blackholes,
+                entry -> estimateLocationCost(entry.getKey(), topology),
+                // The deficits of cables follow.
+                observation.budget().getRemainingCount(Stage.SWITCH_EVIDENCE) / 2)) {
+      int link = entry.getKey();
+      locateBlackhole(link, entry.getValue(), observation)
+          .ifPresent(
+              links ->
+                  conclusions.put(
+                      link >> 1, createConclusion(link, links, entry.getValue(), topology)));
+    }
+  }
+
+  /** {@link #locateBlackhole} reads the parallel links, and the neighbors of a series of links. */
+  private static long estimateLocationCost(int directedLink, Topology topology) {
+    long portCount =
+        (long) topology.getPortCount(topology.getSourceDevice(directedLink))
+            + topology.getPortCount(topology.getTargetDevice(directedLink));
+    return topology.isHostLink(directedLink >> 1)
+        ? NEIGHBOR_COST * portCount
+        : NEIGHBOR_COST
+            * (MAX_SERIES_LENGTH * portCount
+                + ParallelLinks.of(topology).getSet(directedLink).length);
   }
 
   /** Withdraws the present conclusions about links that their switches are known not to use. */
