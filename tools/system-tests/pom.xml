@@ -10,6 +10,11 @@
   <artifactId>waveline-system-tests</artifactId>
   <description>Tests of the commands on simulated datasets and on clusters of real processes.</description>
 
+  <properties>
+    <!-- One JVM for every ten cores, and at least one, since each test starts several processes. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.waveline</groupId>
