@@ -1,9 +1,8 @@
 package io.waveline.detector;
 
-import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.diagnostics.LinkReport;
 import io.waveline.detector.links.CountReply;
 import io.waveline.detector.observation.Capacities;
-import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.sampling.HeaderSummary;
@@ -11,7 +10,6 @@ import io.waveline.detector.scoring.GroupHistograms;
 import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
 import io.waveline.window.verdict.Diagnostics;
-import org.jspecify.annotations.Nullable;
 
 /** The localizer's part of a window's counts. */
 record CountedWindow(
@@ -27,25 +25,19 @@ record CountedWindow(
     return context.topology();
   }
 
-  /** {@code observation} is null for an {@link UnusableWindow}. */
+  /** {@code isAnalyzed} is false for an {@link UnusableWindow}. */
   Diagnostics createDiagnostics(
-      WindowScope scope,
-      LinkBaselines baselines,
-      Capacities capacities,
-      @Nullable Observation observation) {
+      WindowScope scope, LinkReport report, Capacities capacities, boolean isAnalyzed) {
     DetectorState state = scope.getState();
     return DiagnosticsBuilder.createDiagnostics(
         context,
         state,
-        baselines,
+        report,
         capacities,
         scope.getExporters().getReports(),
-        scope.getExporters().getCoverage().recordCount() > 0,
-        observation,
-        observation == null ? new CounterMap() : statistics,
+        isAnalyzed,
+        isAnalyzed ? statistics : new CounterMap(),
         prepared.listSlowHostLinks(),
-        state.hashes().createReport(getTopology()),
-        query.thresholds(),
-        state.isWarmingUp());
+        state.hashes().createReport(getTopology()));
   }
 }

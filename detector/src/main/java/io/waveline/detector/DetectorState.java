@@ -7,6 +7,7 @@ import io.waveline.detector.baseline.RemovedBaselines;
 import io.waveline.detector.candidate.HostAudits;
 import io.waveline.detector.candidate.SlowHosts;
 import io.waveline.detector.candidate.Watchlist;
+import io.waveline.detector.diagnostics.LinkDiagnostics;
 import io.waveline.detector.hashing.HashLearner;
 import io.waveline.detector.lifecycle.Advisories;
 import io.waveline.detector.links.LearnCommand;
@@ -17,15 +18,12 @@ import io.waveline.detector.localization.MaintenanceTies;
 import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.scoring.PeerModel;
 import io.waveline.detector.scoring.ServicePorts;
-import io.waveline.detector.sensitivity.LinkRotation;
 import io.waveline.detector.topology.StaleIfindexes;
 import io.waveline.detector.topology.TopologyChange;
-import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.OpenAlarms;
 import io.waveline.window.checkpoint.Section;
-import java.util.BitSet;
 
 /**
  * The detector's state on the localizer. Its components are mutable. The link partitions hold the
@@ -41,10 +39,8 @@ record DetectorState(
     HashLearner hashes,
     DrainAnalysis drains,
     RemovedBaselines removed,
-    StoppedLinks stopped,
-    IdleCables idleCables,
-    HostAttachments attachments,
-    LinkRotation rotation) {
+    LinkDiagnostics diagnostics,
+    HostAttachments attachments) {
 
   /** No alarm is raised before this many windows with scored records have been learned. */
   private static final int WARM_UP_WINDOWS = 5;
@@ -61,17 +57,12 @@ record DetectorState(
   private static final Section IFINDEXES = new Section("stale_ifindexes", 1);
   private static final Section AUDITS = new Section("host_audits", 2);
   private static final Section MAINTENANCE = new Section("maintenance_ties", 1);
-  private static final Section ROTATION = new Section("link_rotation", 1);
-  private static final Section STOPPED = new Section("stopped_links", 3);
-  private static final Section IDLE_CABLES = new Section("idle_cables", 1);
 
   /** A new version must migrate it, or the open advisories would never be superseded. */
   private static final Section ADVISORIES = new Section("advisories", 3);
 
   /** Decodes the state for the context's topology. A component without its section starts anew. */
   static DetectorState readFrom(Checkpoint checkpoint, WindowContext context) {
-    Topology topology = context.topology();
-    Topology previous = context.previousTopology();
     DetectorState state =
         new DetectorState(
             checkpoint.readSection(TRAFFIC, RecentTraffic::readFrom).orElseGet(RecentTraffic::new),
@@ -93,16 +84,10 @@ record DetectorState(
             HashLearner.readFrom(checkpoint, context),
             new DrainAnalysis(checkpoint, context),
             LinkCheckpoints.readRemovedBaselines(checkpoint, context.startMs()),
-            checkpoint
-                .readAnyVersion(STOPPED, StoppedLinks::readFrom)
-                .orElseGet(() -> new StoppedLinks(new BitSet(), new BitSet())),
-            checkpoint.readSection(IDLE_CABLES, IdleCables::readFrom).orElseGet(IdleCables::new),
+            new LinkDiagnostics(checkpoint, context),
             checkpoint
                 .readSection(ATTACHMENTS, HostAttachments::readFrom)
-                .orElseGet(HostAttachments::new),
-            checkpoint
-                .readSection(ROTATION, LinkRotation::readFrom)
-                .orElseGet(() -> new LinkRotation(previous.getLinkCount())));
+                .orElseGet(HostAttachments::new));
 
     state.watchlist.switches = SwitchEvidence.readFrom(checkpoint);
     state.watchlist.ports.staleIfindexes =
@@ -120,9 +105,10 @@ record DetectorState(
     LearnResult.readCheckpoint(checkpoint)
         .ifPresent(
             result -> result.applyTo(state.watchlist, LearnCommand.readCheckpoint(checkpoint)));
-    return previous.getContentHash().equals(topology.getContentHash())
-        ? state
-        : state.changeTopology(previous, topology);
+    if (context.hasNewTopology()) {
+      state.changeTopology(new TopologyChange(context.previousTopology(), context.topology()));
+    }
+    return state;
   }
 
   boolean isWarmingUp() {
@@ -143,9 +129,7 @@ record DetectorState(
     checkpoint.writeSection(IFINDEXES, watchlist.ports.staleIfindexes::writeTo);
     watchlist.switches.writeTo(checkpoint);
     checkpoint.writeSection(LinkCheckpoints.REMOVED, removed::writeTo);
-    checkpoint.writeSection(STOPPED, stopped::writeTo);
-    checkpoint.writeSection(IDLE_CABLES, idleCables::writeTo);
-    checkpoint.writeSection(ROTATION, rotation::writeTo);
+    diagnostics.writeTo(checkpoint);
     checkpoint.writeSection(ATTACHMENTS, attachments::writeTo);
     checkpoint.writeSection(WATCHLIST, watchlist::writeTo);
     exports.writeTo(checkpoint);
@@ -153,24 +137,9 @@ record DetectorState(
     drains.writeTo(checkpoint);
   }
 
-  private DetectorState changeTopology(Topology previous, Topology current) {
-    TopologyChange change = new TopologyChange(previous, current);
+  private void changeTopology(TopologyChange change) {
     exports.renumberSwitches(change::mapSwitch);
     watchlist.changeTopology(change);
     attachments.changeTopology(change);
-    return new DetectorState(
-        traffic,
-        ports,
-        peers,
-        rates,
-        exports,
-        watchlist,
-        hashes,
-        drains,
-        removed,
-        stopped.changeTopology(previous, current),
-        idleCables.changeTopology(change),
-        attachments,
-        new LinkRotation(current.getLinkCount()));
   }
 }

@@ -3,9 +3,12 @@ package io.waveline.detector;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.candidate.Watchlist;
+import io.waveline.detector.diagnostics.DiagnosticsPass;
+import io.waveline.detector.diagnostics.LinkReport;
 import io.waveline.detector.inference.Inference;
 import io.waveline.detector.inference.Reports;
 import io.waveline.detector.lifecycle.Lifecycle;
+import io.waveline.detector.links.EvidenceReply;
 import io.waveline.detector.links.LinkReply;
 import io.waveline.detector.links.LinkRequest;
 import io.waveline.detector.links.LinkSelection;
@@ -68,7 +71,16 @@ final class EvidenceRound implements DetectorRound {
                 new LinkRequest.ViewParameters(observation.model(), observation.capacities()),
                 observation.coverage().isComplete(),
                 candidateLinks,
-                List.of()),
+                List.of(
+                    state
+                        .diagnostics()
+                        .createRequests(
+                            scope.getLayout(),
+                            observation,
+                            counted.statistics(),
+                            counted.query().thresholds(),
+                            state.watchlist(),
+                            state.exports().findDistrustedSwitches()))),
             selectRows(),
             workerQuery.toByteArray());
   }
@@ -87,7 +99,7 @@ final class EvidenceRound implements DetectorRound {
         .addParallelLinks(prepared.links().comparedLinks().stream())
         .addLinks(observation.maskedLinks().stream())
         .addLinks(prepared.slowHostLinks().stream())
-        // The diagnostics and the drain advice read every link.
+        // The drain advice reads every link.
         .addAllLinks();
   }
 
@@ -118,16 +130,16 @@ final class EvidenceRound implements DetectorRound {
     Lifecycle lifecycle = new Lifecycle(watchlist, observation, positions, isComplete);
     Inference inference =
         Inference.runStages(watchlist, lifecycle, scope.getPolicy(), observation, query, summary);
-    if (isComplete) {
-      state
-          .idleCables()
-          .addWindow(
-              topology,
-              counted.statistics(),
-              WorkingPorts.findUpLinks(switches.ports()),
-              link -> watchlist.describePorts(link, topology).isDown());
-    }
-    Detection detection = createDetection(inference.reports(), lifecycle, switches);
+    LinkReport linkReport =
+        state
+            .diagnostics()
+            .createReport(
+                scope.getLayout(),
+                EvidenceReply.merge(replies).listReplies(DiagnosticsPass.INDEX),
+                observation,
+                watchlist,
+                WorkingPorts.findUpLinks(switches.ports()));
+    Detection detection = createDetection(inference.reports(), lifecycle, switches, linkReport);
     return new ConcludedWindow(
         detection, learner.learnWindow(inference, lifecycle, candidateLinks, view.capacities()));
   }
@@ -154,11 +166,12 @@ final class EvidenceRound implements DetectorRound {
         state.hashes().findRefutedSwitches());
   }
 
-  private Detection createDetection(Reports reports, Lifecycle lifecycle, SwitchSummary switches) {
+  private Detection createDetection(
+      Reports reports, Lifecycle lifecycle, SwitchSummary switches, LinkReport linkReport) {
     BitSet slowHostLinks = counted.prepared().listSlowHostLinks();
     Diagnostics diagnostics =
         counted.createDiagnostics(
-            scope, observation.baselines(), observation.capacities(), observation);
+            scope, linkReport, observation.capacities(), /* isAnalyzed= */ true);
     Findings allFindings = reports.createFindings(slowHostLinks);
     Findings findings = allFindings.truncateLists(Findings.MAX_LINE_COUNT);
     Details details = reports.createDetails(diagnostics).withFindings(allFindings, slowHostLinks);

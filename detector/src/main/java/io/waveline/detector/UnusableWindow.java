@@ -1,6 +1,8 @@
 package io.waveline.detector;
 
 import io.waveline.common.BinaryReader;
+import io.waveline.detector.diagnostics.DiagnosticsPass;
+import io.waveline.detector.links.EvidenceReply;
 import io.waveline.detector.links.LearnCommand;
 import io.waveline.detector.links.LinkReply;
 import io.waveline.detector.links.LinkRequest;
@@ -51,10 +53,16 @@ final class UnusableWindow implements DetectorRound {
     private final RoundRequest request =
         scope.createRequest(
             new LinkRequest.Evidence(
-                view.createParameters(), /* mayBeLearned= */ false, new BitSet(), List.of()),
+                view.createParameters(),
+                /* mayBeLearned= */ false,
+                new BitSet(),
+                List.of(
+                    scope
+                        .getState()
+                        .diagnostics()
+                        .createRequests(scope.getLayout(), scope.getState().isWarmingUp()))),
             new LinkSelection(counted.getTopology())
-                .addLinks(portSpeedsGbps.keySet().stream().mapToInt(Integer::intValue))
-                .addAllLinks(),
+                .addLinks(portSpeedsGbps.keySet().stream().mapToInt(Integer::intValue)),
             null);
 
     @Override
@@ -70,9 +78,16 @@ final class UnusableWindow implements DetectorRound {
       Diagnostics diagnostics =
           counted.createDiagnostics(
               scope,
-              view.links().getBaselines(),
+              scope
+                  .getState()
+                  .diagnostics()
+                  .createReport(
+                      scope.getLayout(),
+                      EvidenceReply.merge(replies).listReplies(DiagnosticsPass.INDEX),
+                      context,
+                      scope.getExporters().getCoverage().recordCount() > 0),
               view.capacities().withSwitchReports(new BitSet(), new BitSet(), portSpeedsGbps),
-              null);
+              /* isAnalyzed= */ false);
       return new ConcludedWindow(
           new Detection(
               List.of(), List.of(), Findings.NONE, new Details(List.of(), 0, 0, diagnostics)),

@@ -1,9 +1,11 @@
 package io.waveline.detector.links;
 
 import io.waveline.detector.baseline.RemovedBaselines;
+import io.waveline.detector.diagnostics.PodDiagnostics;
 import io.waveline.detector.partition.LinkRange;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.rounds.RangeIndex;
+import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
@@ -20,7 +22,9 @@ public final class LinkCheckpoints {
   public static List<Checkpoint> splitSections(Checkpoint whole, Topology topology) {
     LinkState state = LinkState.readFrom(whole, RangeIndex.of(topology));
     LinkState.UNPARTITIONED_SECTIONS.forEach(whole::removeSection);
-    return createPodCheckpoints(state, topology, whole.getEndMs());
+    List<Checkpoint> pods = createPodCheckpoints(state, topology, whole.getEndMs());
+    PodDiagnostics.splitSections(whole, pods, topology);
+    return pods;
   }
 
   /**
@@ -34,7 +38,9 @@ public final class LinkCheckpoints {
     RemovedBaselines removed = readRemovedBaselines(central, timeMs);
     LinkState moved = state.changeTopology(previous, current, removed, timeMs);
     central.writeSection(REMOVED, removed::writeTo);
-    return createPodCheckpoints(moved, current, central.getEndMs());
+    List<Checkpoint> movedPods = createPodCheckpoints(moved, current, central.getEndMs());
+    PodDiagnostics.changeTopology(pods, movedPods, new TopologyChange(previous, current));
+    return movedPods;
   }
 
   /** Returns the baselines of the removed links that have not expired at {@code timeMs}. */
@@ -48,6 +54,7 @@ public final class LinkCheckpoints {
   /** The inverse of {@link #splitSections}. {@code whole} has the localizer's sections. */
   public static void joinSections(Checkpoint whole, List<Checkpoint> pods, Topology topology) {
     joinAndLearn(whole, pods, topology).writeTo(whole);
+    PodDiagnostics.joinSections(whole, pods, topology);
   }
 
   /**

@@ -2,8 +2,6 @@ package io.waveline.detector.localization;
 
 import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.rounds.CounterMap;
-import io.waveline.detector.rounds.PortCheck;
-import io.waveline.detector.rounds.Statistic;
 import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.detector.topology.StaleIfindexes;
 import io.waveline.fabric.EcmpHash;
@@ -34,7 +32,7 @@ public final class Positions {
   private final RoutingView routing;
   private final PossiblePaths paths;
   private final HostAttachments hosts;
-  private final CounterMap statistics;
+  private final ReportedInterfaces interfaces;
   private final StaleIfindexes staleIfindexes;
 
   /**
@@ -52,7 +50,7 @@ public final class Positions {
       CounterMap statistics,
       BitSet refutedSwitches) {
     this.hosts = hosts;
-    this.statistics = statistics;
+    interfaces = ReportedInterfaces.of(statistics);
     this.routing = routing;
     topology = routing.getTopology();
     paths = new PossiblePaths(routing, distrustedSwitches);
@@ -210,26 +208,13 @@ public final class Positions {
       problems.addSubject(InputProblem.Kind.IRREGULAR_UPLINKS, topology.getDeviceName(device), 0);
     }
     for (int device = 0; device < topology.getSwitchCount(); device++) {
-      if (!reportsEgress(device)
+      if (!interfaces.egressSwitches().get(device)
           && topology.getDevice(device).ecmpHash() != EcmpHash.OPAQUE
           && hasUnconfirmedGroup(device, parallel)) {
         problems.addSubject(
             InputProblem.Kind.UNCONFIRMED_ECMP_ORDER, topology.getDeviceName(device), 0);
       }
     }
-  }
-
-  /** Returns whether no hash or reported interface tells a link's flows from its siblings'. */
-  public boolean isIndistinguishable(int link) {
-    if (topology.getBundles().findBundle(2 * link) != Topology.NONE
-        && !reportsMembers(topology.getSourceDevice(2 * link))
-        && !reportsMembers(topology.getTargetDevice(2 * link))) {
-      return true;
-    }
-    return !topology.isHostLink(link)
-        && !isConfirmed(2 * link)
-        && topology.getDevice(topology.getSourceDevice(2 * link)).ecmpHash() == EcmpHash.OPAQUE
-        && PossiblePaths.listGroupLinks(topology, 2 * link).anyMatch(other -> other != 2 * link);
   }
 
   private IntStream listGroups(IntStream directedLinks) {
@@ -252,20 +237,8 @@ public final class Positions {
     return false;
   }
 
-  private boolean reportsMembers(int device) {
-    return statistics.get(Statistic.REPORTED_MEMBERS.getKey(device)) > 0;
-  }
-
-  private boolean reportsEgress(int device) {
-    return statistics.get(Statistic.CHECKED.getKey(device)) > 0;
-  }
-
   private boolean isConfirmed(int directedLink) {
-    return reportsEgress(topology.getSourceDevice(directedLink))
-        || statistics.get(
-                Statistic.PORT_CHECK.getKey(
-                    PortCheck.CORE_INGRESS.getIndex(topology.getTargetDevice(directedLink), true)))
-            > 0;
+    return interfaces.isConfirmed(topology, directedLink);
   }
 
   private boolean isContradicted(int directedLink) {

@@ -17,6 +17,7 @@ import io.waveline.detector.ports.PortMonitor;
 import io.waveline.detector.ports.PortSummary;
 import io.waveline.detector.ports.PortTraffic;
 import io.waveline.detector.ports.RecordedLoads;
+import io.waveline.detector.sampling.AckSensitivity;
 import io.waveline.detector.sampling.HeaderSummary;
 import io.waveline.detector.sampling.SampledLoss;
 import io.waveline.detector.sampling.SampledLossMonitor;
@@ -305,13 +306,8 @@ public final class SwitchEvidence {
             >= Math.min(maxUtilization, capacities.getUsualUtilization(directedLink) + BUSY_RISE);
   }
 
-  /**
-   * Returns the least loss rate on {@code directedLink} that sampled headers would name within 120
-   * s, or infinity. Call it after {@link #advanceWindow}.
-   */
-  public double estimateSampledLoss(int directedLink, Observation observation) {
-    return headers.estimateDetectableLoss(
-        directedLink, Hypotheses.computeThreshold(observation.getTopology()));
+  public AckSensitivity getAckSensitivity() {
+    return headers.getSensitivity();
   }
 
   /** Returns whether the input that named the fault of {@code link} shows that it has ended. */

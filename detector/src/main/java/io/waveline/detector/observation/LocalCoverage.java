@@ -3,6 +3,7 @@ package io.waveline.detector.observation;
 import io.waveline.coverage.WindowCoverage;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.fabric.Topology;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -40,6 +41,15 @@ public final class LocalCoverage {
   /** Returns whether enough of the link's records were counted for an alarm. */
   public boolean isCovered(int link) {
     return isLossless || getSubtreeCoverage(link) >= MIN_LINK_COVERAGE;
+  }
+
+  /** Returns the lower switches of the links that are not {@link #isCovered covered}. */
+  public BitSet findUncoveredSwitches() {
+    BitSet switches = new BitSet();
+    IntStream.range(0, isLossless ? 0 : counted.length)
+        .filter(device -> getCoverage(device) < MIN_LINK_COVERAGE)
+        .forEach(switches::set);
+    return switches;
   }
 
   /** Returns whether a switch at an end of {@code link} lacks many of its own records. */

@@ -81,6 +81,14 @@ public final class CounterMap {
     }
   }
 
+  /** Visits only the indexes from {@code start} up to the exclusive {@code end}. */
+  public void forEachCounter(Statistic kind, int start, int end, IntLongBiConsumer visitor) {
+    int endPosition = findCeilingIndex(kind.getKey(end));
+    for (int position = findCeilingIndex(kind.getKey(start)); position < endPosition; position++) {
+      visitor.accept((int) keys[position], counts[position]);
+    }
+  }
+
   public long[] getSortedKeys() {
     sortKeys();
     return Arrays.copyOf(keys, size);

@@ -1,5 +1,6 @@
 package io.waveline.detector.sampling;
 
+import io.waveline.detector.observation.LinkView;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.topology.ParallelLinks;
@@ -28,11 +29,11 @@ final class AckExposure {
 
   /** Unlike {@link #estimateFlowCount}, this is 0 for a link that has lost its traffic. */
   double countPresentFlows(int directedLink) {
-    return flowsPerRecord * countRecords(directedLink);
+    return flowsPerRecord * countRecords(observation, directedLink);
   }
 
-  private double countRecords(int directedLink) {
-    return observation.counts().getExposure(directedLink >> 1, directedLink & 1, Severity.STALLED);
+  private static double countRecords(LinkView view, int directedLink) {
+    return view.counts().getExposure(directedLink >> 1, directedLink & 1, Severity.STALLED);
   }
 
   /**
@@ -57,14 +58,21 @@ final class AckExposure {
     return count + tunnelledShare * (meanCount - count);
   }
 
+  double getFlowsPerRecord() {
+    return flowsPerRecord;
+  }
+
   double estimateFlowCount(int directedLink) {
-    double present = countRecords(directedLink);
+    return flowsPerRecord * estimateRecordCount(observation, directedLink);
+  }
+
+  static double estimateRecordCount(LinkView view, int directedLink) {
+    double present = countRecords(view, directedLink);
     double mean =
-        observation.baselines().getAge(directedLink >> 1) == 0
+        view.baselines().getAge(directedLink >> 1) == 0
             ? present
-            : observation.baselines().getMeanExposure(directedLink, Severity.STALLED);
+            : view.baselines().getMeanExposure(directedLink, Severity.STALLED);
     // A rise beyond three standard deviations is no chance.
-    return flowsPerRecord
-        * Math.max(mean + PRESENT_WEIGHT * (present - mean), present - 3 * Math.sqrt(present));
+    return Math.max(mean + PRESENT_WEIGHT * (present - mean), present - 3 * Math.sqrt(present));
   }
 }

@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class SampledLossMonitor {
   private static final long HISTORY_MS = 120_000;
 
-  /** Two minutes, without the windows of the onset and of publication. */
-  private static final int DETECTION_WINDOW_COUNT = 20;
-
   /** In nats, which equal missing lossy flows. */
   private static final double REPAIR_EVIDENCE = 15;
 
@@ -71,6 +68,8 @@ public final class SampledLossMonitor {
   /** Of the latest window; null if it had no sampled ACK. */
   private @Nullable LossExplainer explainer;
 
+  private double flowsPerRecord;
+
   /** Begins to look for the repair of {@code loss}. */
   public void markNamed(SampledLoss loss) {
     namedFaults.put(loss.directedLink(), new NamedFault((float) loss.sackShare(), 0));
@@ -92,17 +91,11 @@ public final class SampledLossMonitor {
         && faults.stream().allMatch(fault -> fault.missingFlowCount >= REPAIR_EVIDENCE);
   }
 
-  /**
-   * Returns the least loss rate on {@code directedLink} that would give {@code minEvidence} nats
-   * within the two minutes, or infinity. Call it after {@link #advanceWindow}.
-   */
-  public double estimateDetectableLoss(int directedLink, double minEvidence) {
+  /** Follows {@link #advanceWindow}. */
+  public AckSensitivity getSensitivity() {
     return explainer == null
-        ? Double.POSITIVE_INFINITY
-        : DetectableLoss.estimateLossRate(
-            explainer.getExposure(directedLink) * DETECTION_WINDOW_COUNT,
-            explainer.getBackgroundShare(),
-            minEvidence);
+        ? AckSensitivity.NONE
+        : new AckSensitivity(flowsPerRecord, explainer.getBackgroundShare());
   }
 
   /**
@@ -162,6 +155,7 @@ public final class SampledLossMonitor {
     }
     LossTracer tracer = new LossTracer(context, distrustedSwitches);
     AckExposure exposure = new AckExposure(observation, summary.ackFlowCount);
+    flowsPerRecord = exposure.getFlowsPerRecord();
     IntPredicate hasNotifiedDrops =
         link ->
             summary.linkDrops.get(link)

@@ -1,5 +1,8 @@
-package io.waveline.detector.sensitivity;
+package io.waveline.detector.diagnostics;
 
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.scoring.GroupKey;
 import io.waveline.detector.scoring.LevelSteps;
 import io.waveline.detector.scoring.LogThroughput;
@@ -72,6 +75,20 @@ final class LossResponse {
             }
           }
         });
+  }
+
+  LossResponse(BinaryReader reader) {
+    for (int step = 0; step < shortRates.length; step++) {
+      Codecs.readDoubles(reader, shortRates[step]);
+      Codecs.readDoubles(reader, longRates[step]);
+    }
+  }
+
+  void writeTo(BinaryWriter writer) {
+    for (int step = 0; step < shortRates.length; step++) {
+      Codecs.writeDoubles(writer, shortRates[step]);
+      Codecs.writeDoubles(writer, longRates[step]);
+    }
   }
 
   /** Returns the outliers in {@code band} that the loss of {@code step} adds to such records. */

@@ -1,4 +1,4 @@
-package io.waveline.detector;
+package io.waveline.detector.diagnostics;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
@@ -6,10 +6,10 @@ import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2DoubleRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleSortedMap;
 import java.util.BitSet;
-import java.util.List;
 
 /**
- * The directed links whose records have stopped and not returned, which baselines soon forget.
+ * The directed links whose records have stopped and not returned, which baselines soon forget. A
+ * directed link is twice its slot in the pod, plus its direction.
  *
  * @param busyLinks the directed links whose baseline has ever had enough records to show a stop
  * @param missingCounts by busy directed link without records: those expected since its last one
@@ -51,37 +51,19 @@ record StoppedLinks(
     silentLinks.writeTo(writer);
   }
 
-  /** Returns a copy with only the links from {@code firstLink} up to {@code endLink}. */
-  StoppedLinks copyRange(int firstLink, int endLink) {
-    return new StoppedLinks(
-        copyBits(directedLinks, 2 * firstLink, 2 * endLink),
-        copyBits(busyLinks, 2 * firstLink, 2 * endLink),
-        new Int2DoubleRBTreeMap(missingCounts.subMap(2 * firstLink, 2 * endLink)),
-        new SilentLinks(
-            copyBits(silentLinks.lowBits(), firstLink, endLink),
-            copyBits(silentLinks.highBits(), firstLink, endLink)));
-  }
-
-  /** Replaces the state by the union of the disjoint {@code ranges}. */
-  void replaceAll(List<StoppedLinks> ranges) {
-    List.of(directedLinks, busyLinks, silentLinks.lowBits(), silentLinks.highBits())
-        .forEach(BitSet::clear);
-    missingCounts.clear();
-    for (StoppedLinks range : ranges) {
-      directedLinks.or(range.directedLinks);
-      busyLinks.or(range.busyLinks);
-      missingCounts.putAll(range.missingCounts);
-      silentLinks.lowBits().or(range.silentLinks.lowBits());
-      silentLinks.highBits().or(range.silentLinks.highBits());
+  void copyLink(StoppedLinks source, int sourceSlot, int slot) {
+    for (int direction = 0; direction < 2; direction++) {
+      int sourceIndex = 2 * sourceSlot + direction;
+      directedLinks.set(2 * slot + direction, source.directedLinks.get(sourceIndex));
+      busyLinks.set(2 * slot + direction, source.busyLinks.get(sourceIndex));
+      if (source.missingCounts.containsKey(sourceIndex)) {
+        missingCounts.put(2 * slot + direction, source.missingCounts.get(sourceIndex));
+      }
     }
+    silentLinks.copyLink(source.silentLinks, sourceSlot, slot);
   }
 
-  private static BitSet copyBits(BitSet source, int firstBit, int endBit) {
-    BitSet copy = source.get(0, endBit);
-    copy.clear(0, firstBit);
-    return copy;
-  }
-
+  /** Requires the state of all links, whose slots are their indexes. */
   StoppedLinks changeTopology(Topology previous, Topology current) {
     return new StoppedLinks(
         renumberLinks(directedLinks, previous, current),

@@ -1,11 +1,10 @@
-package io.waveline.detector.sensitivity;
+package io.waveline.detector.diagnostics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
-import io.waveline.window.Parallelism;
 import io.waveline.window.verdict.DetectableLosses;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -23,11 +22,11 @@ class LinkRotationTest {
     for (int window = 0; window < 30; window++) {
       long startMs = window * (long) Windows.LENGTH_MS;
       rotation.advanceRange(
+          linkCount,
           link -> {
             derivedMs[link] = startMs;
             return link % (DetectableLosses.NO_STEP + 1);
-          },
-          Parallelism.NONE);
+          });
       BinaryWriter writer = new BinaryWriter();
       rotation.writeTo(writer);
       rotation = LinkRotation.readFrom(new BinaryReader(writer.toByteArray()));
@@ -45,9 +44,9 @@ class LinkRotationTest {
   @Test
   void aDueLinkIsNoLongerSteady() {
     LinkRotation rotation = new LinkRotation(10_000);
-    rotation.advanceRange(_ -> 3, Parallelism.NONE);
+    rotation.advanceRange(10_000, _ -> 3);
     IntStream.range(0, 10_000).forEach(link -> rotation.setSteady(link, true));
-    rotation.advanceRange(_ -> 5, Parallelism.NONE);
+    rotation.advanceRange(10_000, _ -> 5);
 
     assertThat(IntStream.of(4095, 4096, 8191, 8192).mapToObj(rotation::isSteady))
         .containsExactly(true, false, false, true);
