@@ -113,12 +113,16 @@ class ClusterSimulationTest {
   @Test
   void countsFlowsOnceWhenInputsChangeAtEveryStageOfAWindow() {
     StringBuilder trace = new StringBuilder();
-    for (long seed = 1; seed <= 4; seed++) {
+    List<String> changes = List.of("model lag to 1", "model lag to 2", "changes the topology");
+    // A seed's changes depend on every message, so further seeds run until each has occurred.
+    for (long seed = 1;
+        seed <= 4 || (seed <= 16 && changes.stream().anyMatch(text -> trace.indexOf(text) < 0));
+        seed++) {
       Options options = new Options(5, List.of(FaultKind.INPUT_CHANGES), false, 0);
       Result result = ClusterRun.runSeed(seed, options, trace::append);
       assertThat(result.comparedWindowCount()).isEqualTo(result.windowCount());
     }
-    assertThat(trace).contains("model lag to 1", "model lag to 2", "changes the topology");
+    assertThat(trace).contains(changes);
   }
 
   @Test
