@@ -15,14 +15,15 @@ import io.waveline.detector.observation.Observation;
 import io.waveline.detector.observation.OutsideFlows;
 import io.waveline.detector.observation.PathlessLoad;
 import io.waveline.detector.rounds.CounterMap;
+import io.waveline.drain.state.DrainObservation;
+import io.waveline.drain.state.DrainObservation.Safety;
+import io.waveline.drain.state.DrainQuery;
+import io.waveline.drain.state.DrainReport;
+import io.waveline.drain.state.DrainTarget;
 import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
 import io.waveline.window.WindowMaintenance;
 import io.waveline.window.checkpoint.Checkpoint;
-import io.waveline.window.drain.DrainObservation;
-import io.waveline.window.drain.DrainObservation.Safety;
-import io.waveline.window.drain.DrainQuery;
-import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.LinkExplanation;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,7 +44,7 @@ public final class DrainAnalysis {
   private @Nullable ConcludedWindow concluded;
 
   private record ConcludedWindow(
-      Detection detection, RequestAssessor requests, DrainObserver observer) {}
+      Topology topology, Detection detection, RequestAssessor requests, DrainObserver observer) {}
 
   DrainAnalysis(Checkpoint previous, WindowContext context) {
     outsideLoad = OutsideLoad.readFrom(previous);
@@ -116,6 +117,7 @@ public final class DrainAnalysis {
     if (observation.coverage().isComplete() && !observation.isWarmingUp()) {
       concluded =
           new ConcludedWindow(
+              topology,
               result,
               new RequestAssessor(inputs, lifecycle::isPositionUnverified),
               new DrainObserver(
@@ -140,7 +142,7 @@ public final class DrainAnalysis {
         ? Map.of()
         : selectReasons(
             concluded.requests.assessNewAlarms(
-                queries, scheduled, listSafeAlarms(concluded.detection).toList()),
+                queries, scheduled, listSafeAlarms().stream().map(DrainTarget::link).toList()),
             false);
   }
 
@@ -150,14 +152,13 @@ public final class DrainAnalysis {
    *
    * @param scheduled the maintenance that begins while a new grant would be valid
    */
-  public List<DrainObservation> observeDrains(
-      List<DrainQuery> queries, WindowMaintenance scheduled) {
+  public DrainReport observeDrains(List<DrainQuery> queries, WindowMaintenance scheduled) {
     if (concluded == null || (queries.isEmpty() && scheduled.isEmpty())) {
-      return List.of();
+      return DrainReport.EMPTY;
     }
     List<String> advisedLinks =
         Stream.concat(
-                listSafeAlarms(concluded.detection),
+                listSafeAlarms().stream().map(DrainTarget::link),
                 concluded.detection.details().links().stream()
                     .filter(explanation -> Boolean.TRUE.equals(explanation.safeToDrain()))
                     .map(LinkExplanation::link))
@@ -172,13 +173,19 @@ public final class DrainAnalysis {
                 : concluded.observer.observeDrains(queries, decisions.safetyById()));
     observations.set(
         0, observations.getFirst().withObjections(selectReasons(decisions.adviceByLink(), false)));
-    return observations;
+    return new DrainReport(observations, selectReasons(decisions.adviceByLink(), true));
   }
 
-  private static Stream<String> listSafeAlarms(Detection detection) {
-    return detection.alarmChanges().stream()
+  /** Returns the cables of the new alarms that the verdict calls safe to drain. */
+  public List<DrainTarget> listSafeAlarms() {
+    if (concluded == null) {
+      return List.of();
+    }
+    Topology topology = concluded.topology;
+    return concluded.detection.alarmChanges().stream()
         .filter(change -> Boolean.TRUE.equals(change.safeToDrain()))
-        .map(AlarmChange::link);
+        .map(change -> DrainTarget.of(topology, topology.findLink(change.link())))
+        .toList();
   }
 
   private static Map<String, String> selectReasons(

@@ -4,17 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.step.InProcessStep;
+import io.waveline.drain.state.Drain;
+import io.waveline.drain.state.Drain.Result;
+import io.waveline.drain.state.Drain.State;
+import io.waveline.drain.state.DrainObservation;
+import io.waveline.drain.state.DrainProgress;
+import io.waveline.drain.state.DrainRequest;
+import io.waveline.drain.state.DrainTarget;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.window.Maintenance;
 import io.waveline.window.WindowMaintenance;
-import io.waveline.window.drain.Drain;
-import io.waveline.window.drain.Drain.Result;
-import io.waveline.window.drain.Drain.State;
-import io.waveline.window.drain.DrainObservation;
-import io.waveline.window.drain.DrainProgress;
-import io.waveline.window.drain.DrainRequest;
-import io.waveline.window.drain.DrainTarget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -713,7 +713,10 @@ final class DrainObserverTest {
     timeMs = localizer.getResult().verdict().window().endMs();
     List<DrainProgress> open = drains.stream().filter(drain -> drain.getState().isOpen()).toList();
     observations =
-        localizer.observeDrains(open.stream().map(DrainProgress::toQuery).toList(), scheduled);
+        localizer
+            .getDrains()
+            .observeDrains(open.stream().map(DrainProgress::toQuery).toList(), scheduled)
+            .observations();
     for (int index = 0; index < Math.min(open.size(), observations.size()); index++) {
       DrainProgress drain = open.get(index);
       DrainObservation observation = observations.get(index);

@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.state.Command;
 import io.waveline.common.Json;
+import io.waveline.drain.state.DrainRequest;
+import io.waveline.drain.state.DrainTarget;
 import io.waveline.fabric.Topology;
-import io.waveline.window.drain.DrainRequest;
-import io.waveline.window.drain.DrainTarget;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.Details;
 import io.waveline.window.verdict.DetectableLosses;

@@ -6,9 +6,9 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Windows;
+import io.waveline.drain.state.DrainObservation;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
-import io.waveline.window.drain.DrainObservation;
 import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
 import io.waveline.window.verdict.WindowLine;
@@ -487,6 +487,7 @@ public final class ClusterState {
       case Command.CommitWindow commit -> commitWindow(commit, List.of());
       case Command.CommitWindowWithDrains observed ->
           commitWindow(observed.commit(), observed.observations());
+      case Command.ReportDrains report -> canReport(report) && drains.applyReport(report);
       case Command.RequestDrain drain -> drains.addRequest(drain.request());
       case Command.ReleaseDrain release -> drains.releaseDrain(release);
       case Command.RefuseOverdueDrains refusal -> drains.refuseOverdueRequests(refusal.timeMs());
@@ -799,6 +800,14 @@ public final class ClusterState {
     return commitAttempt == attempt
         && !attemptFenced
         && (firstWindowStartMs == NO_WINDOW || startMs == getNextWindowStartMs());
+  }
+
+  private boolean canReport(Command.ReportDrains report) {
+    long nextStartMs = getNextWindowStartMs();
+    return report.attempt() == attempt
+        && report.endMs() <= nextStartMs
+        && topologies.getVersionsFrom(report.endMs() - Windows.LENGTH_MS).keySet().stream()
+            .noneMatch(fromMs -> fromMs >= report.endMs() && fromMs <= nextStartMs);
   }
 
   private boolean commitGap(Command.CommitGap gap) {

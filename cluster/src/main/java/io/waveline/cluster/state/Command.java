@@ -2,11 +2,12 @@ package io.waveline.cluster.state;
 
 import io.waveline.cluster.timing.Timing.WindowTiming;
 import io.waveline.common.ContentHash;
+import io.waveline.drain.state.DrainObservation;
+import io.waveline.drain.state.DrainReport;
+import io.waveline.drain.state.DrainRequest;
 import io.waveline.fabric.routes.WriterStamp;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
-import io.waveline.window.drain.DrainObservation;
-import io.waveline.window.drain.DrainRequest;
 import io.waveline.window.verdict.AdvisoryChange;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.WindowLine;
@@ -160,7 +161,15 @@ public sealed interface Command {
       long publishedMs)
       implements Command {}
 
-  /** Applies {@code commit}, and advances the open drains by what its window shows of them. */
+  /**
+   * Decides requests and advances drains by the window that ends at {@code endMs}. Refused unless
+   * the attempt is current, the window is committed and has the present topology, and no later one
+   * is reported. Requires {@link DrainLog#supportsReports}.
+   */
+  record ReportDrains(long attempt, long endMs, long timeMs, DrainReport report)
+      implements Command {}
+
+  /** Stands for {@code commit} and {@link ReportDrains} until every member has the latter. */
   record CommitWindowWithDrains(CommitWindow commit, List<DrainObservation> observations)
       implements Command {}
 

@@ -7,11 +7,11 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
+import io.waveline.drain.state.DrainObservation;
+import io.waveline.drain.state.DrainRequest;
 import io.waveline.fabric.routes.WriterStamp;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
-import io.waveline.window.drain.DrainObservation;
-import io.waveline.window.drain.DrainRequest;
 import io.waveline.window.verdict.AdvisoryChange;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.WindowLine;
@@ -63,6 +63,7 @@ final class CommandCodec {
   private static final int RELEASE_DRAIN = 92;
   private static final int SET_DRAIN_BUDGET = 93;
   private static final int REFUSE_OVERDUE_DRAINS = 94;
+  private static final int REPORT_DRAINS = 96;
 
   private CommandCodec() {}
 
@@ -196,6 +197,8 @@ final class CommandCodec {
               .writeByte(COMMIT_WINDOW_WITH_DRAINS)
               .writeBytes(encode(observed.commit()))
               .writeList(observed.observations(), CommandCodec::writeJson);
+      case Command.ReportDrains report ->
+          writer.writeByte(REPORT_DRAINS).writeBytes(DrainReports.encodeCommand(report));
       case Command.RequestDrain drain ->
           writeJson(drain.request(), writer.writeByte(REQUEST_DRAIN));
       case Command.ReleaseDrain release ->
@@ -315,6 +318,7 @@ final class CommandCodec {
           new Command.CommitWindowWithDrains(
               (Command.CommitWindow) decode(reader.readBytes()),
               reader.readList(input -> readJson(input, DrainObservation.class)));
+      case REPORT_DRAINS -> DrainReports.decodeCommand(reader.readBytes());
       case REQUEST_DRAIN -> new Command.RequestDrain(readJson(reader, DrainRequest.class));
       case RELEASE_DRAIN -> new Command.ReleaseDrain(reader.readString(), reader.readLong());
       case REFUSE_OVERDUE_DRAINS -> new Command.RefuseOverdueDrains(reader.readLong());

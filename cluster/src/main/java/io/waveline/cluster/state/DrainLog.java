@@ -2,16 +2,18 @@ package io.waveline.cluster.state;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
+import io.waveline.drain.state.Drain;
+import io.waveline.drain.state.Drain.State;
+import io.waveline.drain.state.DrainObservation;
+import io.waveline.drain.state.DrainProgress;
+import io.waveline.drain.state.DrainQuery;
+import io.waveline.drain.state.DrainReport;
+import io.waveline.drain.state.DrainRequest;
+import io.waveline.drain.state.DrainTarget;
 import io.waveline.window.MaintenanceTarget;
 import io.waveline.window.MaintenanceTarget.Scope;
 import io.waveline.window.WindowMaintenance;
-import io.waveline.window.drain.Drain;
-import io.waveline.window.drain.Drain.State;
-import io.waveline.window.drain.DrainObservation;
-import io.waveline.window.drain.DrainProgress;
-import io.waveline.window.drain.DrainQuery;
-import io.waveline.window.drain.DrainRequest;
-import io.waveline.window.drain.DrainTarget;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -57,6 +60,9 @@ public final class DrainLog implements SnapshotPart {
    */
   static final int MIN_VERSION_WITH_RENAMES = 14;
 
+  /** The log version from which a window's drains are reported after its commit. */
+  private static final int MIN_VERSION_WITH_REPORTS = 16;
+
   /** In the order of their requests. */
   private final Map<String, DrainProgress> drainById = new LinkedHashMap<>();
 
@@ -77,6 +83,12 @@ public final class DrainLog implements SnapshotPart {
   /** The {@link DrainObservation#objections} of the latest window, if it counted every grant. */
   private @Nullable Map<String, String> objections;
 
+  /** The {@link DrainReport#safeReasonByLink} of that window, if it had a report. */
+  private @Nullable Map<String, String> safeReasons;
+
+  /** The end of the latest window with a report, or 0. */
+  private long reportedEndMs;
+
   private final IntSupplier getLogVersion;
 
   private final MaintenanceLog maintenance;
@@ -88,6 +100,11 @@ public final class DrainLog implements SnapshotPart {
 
   private boolean hasLogVersion(int version) {
     return getLogVersion.getAsInt() >= version;
+  }
+
+  /** Returns whether every member applies {@link Command.ReportDrains}. */
+  public boolean supportsReports() {
+    return hasLogVersion(MIN_VERSION_WITH_REPORTS);
   }
 
   /** Returns the drains whose latest change is after {@code offset}, in the order of those. */
@@ -128,7 +145,8 @@ public final class DrainLog implements SnapshotPart {
             .map(drain -> drain.getRequest().target())
             .toList(),
         selectScheduledMaintenance(endMs),
-        objections);
+        objections,
+        safeReasons);
   }
 
   /**
@@ -187,7 +205,7 @@ public final class DrainLog implements SnapshotPart {
       return false;
     }
     Optional<String> refusal =
-        findConflict(request).or(() -> findBudgetRefusal(request, request.timeMs()));
+        findConflict(request).or(() -> findBudgetRefusal(request.target(), request.timeMs()));
     DrainProgress drain = new DrainProgress(request);
     if (hasLogVersion(MIN_VERSION_WITH_STANDBYS)) {
       drain.presumeStandby();
@@ -255,7 +273,26 @@ public final class DrainLog implements SnapshotPart {
                     && Stream.ofNullable(drainById.get(grant.getKey()))
                         .noneMatch(drain -> drain.isGrantedAfter(publishedMs - BUDGET_PERIOD_MS)));
     refuseOverdueRequests(publishedMs);
+    // The advice of a report stands until that of the next window, which follows this commit.
+    if (!observations.isEmpty() || reportedEndMs < endMs - Windows.LENGTH_MS) {
+      applyObservations(observations, endMs, publishedMs);
+    }
+  }
 
+  boolean applyReport(Command.ReportDrains command) {
+    if (command.endMs() <= reportedEndMs) {
+      return command.endMs() == reportedEndMs;
+    }
+    reportedEndMs = command.endMs();
+    refuseOverdueRequests(command.timeMs());
+    applyObservations(command.report().observations(), command.endMs(), command.timeMs());
+    safeReasons = objections == null ? null : new TreeMap<>(command.report().safeReasonByLink());
+    return true;
+  }
+
+  private void applyObservations(
+      List<DrainObservation> observations, long endMs, long publishedMs) {
+    safeReasons = null;
     // The localizer may have read its queries before the previous window granted one of them. It
     // counts that drain only if it is safe again, and only in the assessments of later requests.
     Set<String> uncountedIds =
@@ -271,20 +308,26 @@ public final class DrainLog implements SnapshotPart {
       if (drain == null || !drain.getState().isOpen()) {
         continue;
       }
+      long observedMs =
+          Math.min(
+              publishedMs,
+              hasLogVersion(MIN_VERSION_WITH_LOCATIONS)
+                  ? drain.getRequest().toWallClockMs(endMs)
+                  : endMs);
       if (drain.getState() != State.PENDING) {
         if (safety != null && safety.isSafe()) {
           uncountedIds.remove(observation.id());
         }
-        long observedMs =
-            hasLogVersion(MIN_VERSION_WITH_LOCATIONS)
-                ? drain.getRequest().toWallClockMs(endMs)
-                : endMs;
-        if (drain.advanceWindow(observation, Math.min(observedMs, publishedMs))) {
+        if (drain.advanceWindow(observation, observedMs)) {
           drain.markChanged(++lastOffset, publishedMs);
         }
       } else if (safety != null) {
         if (hasLogVersion(MIN_VERSION_WITH_RENAMES)) {
           drain.addPendingService(observation.service());
+        }
+        if (supportsReports() && Boolean.TRUE.equals(safety.isAwaitingExport())) {
+          drain.awaitExport(observation, observedMs);
+          continue;
         }
         State decision = drain.assessWindow(observation);
         if (decision == State.REFUSED) {
@@ -324,11 +367,11 @@ public final class DrainLog implements SnapshotPart {
 
   private Stream<DrainProgress> filterOverdueRequests(long timeMs) {
     return filterDrains(State.PENDING::equals)
-        .filter(drain -> timeMs > drain.getRequest().timeMs() + DECISION_TIMEOUT_MS);
+        .filter(drain -> timeMs > drain.getDecisionStartMs() + DECISION_TIMEOUT_MS);
   }
 
   private void grantWithinBudget(DrainProgress drain, String reason, long endMs, long publishedMs) {
-    Optional<String> refusal = findBudgetRefusal(drain.getRequest(), publishedMs);
+    Optional<String> refusal = findBudgetRefusal(drain.getRequest().target(), publishedMs);
     if (refusal.isPresent()) {
       endDrain(drain, State.REFUSED, refusal.get(), publishedMs);
     } else {
@@ -341,13 +384,23 @@ public final class DrainLog implements SnapshotPart {
     }
   }
 
-  private Optional<String> findBudgetRefusal(DrainRequest request, long timeMs) {
+  /** Returns why the budget has no grant for {@code target}, unless that has a valid one. */
+  public Optional<String> findBudgetObjection(DrainTarget target, long timeMs) {
+    return findBudgetRefusal(target, timeMs)
+        .filter(
+            _ ->
+                drainById.values().stream()
+                    .filter(drain -> drain.isReserving(timeMs))
+                    .noneMatch(drain -> drain.getRequest().target().link().equals(target.link())));
+  }
+
+  private Optional<String> findBudgetRefusal(DrainTarget target, long timeMs) {
     if (timeMs < suspendedUntilMs) {
       return Optional.of(
           "A restore may have lost grants, so none is given until %s or until the budget is set."
               .formatted(Instant.ofEpochMilli(suspendedUntilMs)));
     }
-    return request.target().regions().stream()
+    return target.regions().stream()
         .filter(region -> countRecentGrants(region) >= budget.getLimit(region))
         .findFirst()
         .map(
@@ -406,12 +459,27 @@ public final class DrainLog implements SnapshotPart {
         .writeList(
             grantWindowMsById.entrySet(),
             (grant, output) -> output.writeString(grant.getKey()).writeLong(grant.getValue()));
-    if (objections != null) {
-      writer.writeList(
-          objections.entrySet(),
-          (objection, output) ->
-              output.writeString(objection.getKey()).writeString(objection.getValue()));
+    if (objections != null || reportedEndMs != 0) {
+      writeReasons(objections, writer);
     }
+    if (reportedEndMs != 0) {
+      writer.writeLong(reportedEndMs).writeBoolean(objections != null);
+      writeReasons(safeReasons, writer.writeBoolean(safeReasons != null));
+    }
+  }
+
+  private static void writeReasons(@Nullable Map<String, String> reasons, BinaryWriter writer) {
+    writer.writeList(
+        reasons == null ? Set.<Map.Entry<String, String>>of() : reasons.entrySet(),
+        (reason, output) -> output.writeString(reason.getKey()).writeString(reason.getValue()));
+  }
+
+  private static Map<String, String> readReasons(BinaryReader reader) {
+    Map<String, String> reasons = new LinkedHashMap<>();
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      reasons.put(reader.readString(), reader.readString());
+    }
+    return reasons;
   }
 
   @Override
@@ -422,6 +490,8 @@ public final class DrainLog implements SnapshotPart {
     budgetRevision = 0;
     lastOffset = 0;
     objections = null;
+    safeReasons = null;
+    reportedEndMs = 0;
     suspendedUntilMs = 0;
   }
 
@@ -438,10 +508,14 @@ public final class DrainLog implements SnapshotPart {
       grantWindowMsById.put(reader.readString(), reader.readLong());
     }
     if (reader.getRemaining() > 0) {
-      objections = new LinkedHashMap<>();
-      for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-        objections.put(reader.readString(), reader.readString());
-      }
+      objections = readReasons(reader);
+    }
+    if (reader.getRemaining() > 0) {
+      reportedEndMs = reader.readLong();
+      objections = reader.readBoolean() ? objections : null;
+      boolean hasSafeReasons = reader.readBoolean();
+      Map<String, String> reasons = readReasons(reader);
+      safeReasons = hasSafeReasons ? reasons : null;
     }
   }
 }

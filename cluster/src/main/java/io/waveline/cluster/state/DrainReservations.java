@@ -1,9 +1,10 @@
 package io.waveline.cluster.state;
 
+import io.waveline.drain.state.DrainObservation;
+import io.waveline.drain.state.DrainReport;
+import io.waveline.drain.state.DrainTarget;
 import io.waveline.fabric.Topology;
 import io.waveline.window.WindowMaintenance;
-import io.waveline.window.drain.DrainObservation;
-import io.waveline.window.drain.DrainTarget;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -14,11 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param objections the {@link DrainObservation#objections} of the latest window, or null unless it
  *     counted all {@code targets}
+ * @param safeReasons the {@link DrainReport#safeReasonByLink} of that window, or null if they came
+ *     with its commit
  */
 public record DrainReservations(
     List<DrainTarget> targets,
     WindowMaintenance maintenance,
-    @Nullable Map<String, String> objections) {
+    @Nullable Map<String, String> objections,
+    @Nullable Map<String, String> safeReasons) {
   public boolean isEmpty() {
     return targets.isEmpty() && maintenance.isEmpty();
   }

@@ -2,11 +2,11 @@ package io.waveline.cluster.state;
 
 import io.waveline.detector.topology.CableEnds;
 import io.waveline.detector.topology.TopologyChange;
+import io.waveline.drain.state.DrainRequest;
+import io.waveline.drain.state.DrainTarget;
 import io.waveline.fabric.Topology;
 import io.waveline.window.MaintenanceTarget;
 import io.waveline.window.MaintenanceTarget.Scope;
-import io.waveline.window.drain.DrainRequest;
-import io.waveline.window.drain.DrainTarget;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
-import io.waveline.window.drain.Drain;
-import io.waveline.window.drain.DrainRequest;
-import io.waveline.window.drain.DrainTarget;
+import io.waveline.drain.state.Drain;
+import io.waveline.drain.state.DrainRequest;
+import io.waveline.drain.state.DrainTarget;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -137,7 +137,11 @@ final class OfflineComparison {
                     .filter(event -> event.link().equals(change.link()))
                     .map(AlarmEvent::drainReason)
                     .filter(
-                        reason -> reason != null && reason.endsWith("The open drains are counted."))
+                        reason ->
+                            reason != null
+                                && (reason.endsWith("The open drains are counted.")
+                                    || reason.contains("has used its budget")
+                                    || reason.startsWith("A restore may have lost grants")))
                     .filter(_ -> Boolean.TRUE.equals(change.safeToDrain()))
                     .findFirst()
                     .map(change::withObjection)

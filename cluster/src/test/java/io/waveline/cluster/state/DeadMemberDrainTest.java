@@ -3,8 +3,8 @@ package io.waveline.cluster.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.state.RandomFabric.Cable;
+import io.waveline.drain.state.Drain;
 import io.waveline.fabric.SamplingMode;
-import io.waveline.window.drain.Drain;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Tag;

@@ -9,6 +9,10 @@ import io.waveline.common.Windows;
 import io.waveline.detector.shard.CounterPool;
 import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowWorker;
+import io.waveline.drain.state.Drain;
+import io.waveline.drain.state.DrainReport;
+import io.waveline.drain.state.DrainRequest;
+import io.waveline.drain.state.DrainTarget;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.SamplingMode;
@@ -24,9 +28,6 @@ import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
 import io.waveline.window.WindowContext;
 import io.waveline.window.WindowMaintenance;
-import io.waveline.window.drain.Drain;
-import io.waveline.window.drain.DrainRequest;
-import io.waveline.window.drain.DrainTarget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -214,10 +215,12 @@ final class DrainRun {
       }
       windowIndex++;
       long endMs = getTimeMs();
-      log.advanceWindow(
-          localizer.observeDrains(log.listQueries(endMs), log.selectScheduledMaintenance(endMs)),
-          endMs,
-          endMs);
+      log.advanceWindow(List.of(), endMs, endMs);
+      DrainReport report =
+          localizer
+              .getDrains()
+              .observeDrains(log.listQueries(endMs), log.selectScheduledMaintenance(endMs));
+      log.applyReport(new Command.ReportDrains(0, endMs, endMs, report));
       checkpoint = localizer.getResult().checkpoint();
       previousTopology = topology;
     }

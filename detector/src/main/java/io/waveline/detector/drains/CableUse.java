@@ -4,8 +4,8 @@ import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.Statistic;
 import io.waveline.drain.LinkStates.Proof;
+import io.waveline.drain.state.DrainObservation.Service;
 import io.waveline.fabric.Topology;
-import io.waveline.window.drain.DrainObservation.Service;
 import java.util.Arrays;
 import java.util.BitSet;
 

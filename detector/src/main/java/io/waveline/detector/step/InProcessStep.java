@@ -1,5 +1,6 @@
 package io.waveline.detector.step;
 
+import io.waveline.detector.DrainAnalysis;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.partition.RoundReply;
 import io.waveline.detector.partition.RoundRequest;
@@ -7,10 +8,7 @@ import io.waveline.detector.partition.Stage;
 import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
-import io.waveline.window.WindowMaintenance;
 import io.waveline.window.checkpoint.Checkpoint;
-import io.waveline.window.drain.DrainObservation;
-import io.waveline.window.drain.DrainQuery;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -161,8 +159,7 @@ public final class InProcessStep {
   }
 
   /** Requires {@link #isDone}. The result does not depend on whether this is called. */
-  public List<DrainObservation> observeDrains(
-      List<DrainQuery> queries, WindowMaintenance scheduled) {
-    return localizer.getDrains().observeDrains(queries, scheduled);
+  public DrainAnalysis getDrains() {
+    return localizer.getDrains();
   }
 }

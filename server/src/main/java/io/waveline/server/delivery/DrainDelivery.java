@@ -2,10 +2,10 @@ package io.waveline.server.delivery;
 
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
+import io.waveline.drain.state.Drain;
 import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.views.DrainView;
-import io.waveline.window.drain.Drain;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.util.List;

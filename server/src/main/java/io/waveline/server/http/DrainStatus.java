@@ -51,15 +51,27 @@ record DrainStatus(@Nullable Boolean isSafe, String reason) {
     if (reason == null || !isSafe || reservations.isEmpty()) {
       return Optional.ofNullable(reason).map(present -> new DrainStatus(isSafe, present));
     }
+    String link = explanation.link();
     Map<String, String> objections = reservations.objections();
+    if (objections != null && objections.containsKey(link)) {
+      return Optional.of(new DrainStatus(false, objections.get(link)));
+    }
+    Map<String, String> safeReasons = reservations.safeReasons();
+    String safeReason = safeReasons == null ? reason : safeReasons.get(link);
     return Optional.of(
-        objections == null
+        objections == null || safeReason == null
             ? new DrainStatus(
                 null,
                 "The latest window does not count all granted drains and scheduled maintenance.")
-            : new DrainStatus(
-                !objections.containsKey(explanation.link()),
-                objections.getOrDefault(explanation.link(), reason)));
+            : new DrainStatus(true, safeReason));
+  }
+
+  /** Returns this status, unless it is safe and a request would get {@code budgetObjection}. */
+  DrainStatus countBudget(Optional<String> budgetObjection) {
+    return budgetObjection
+        .filter(_ -> Boolean.TRUE.equals(isSafe))
+        .map(objection -> new DrainStatus(false, objection))
+        .orElse(this);
   }
 
   /** Returns {@code explanation} without an advice to drain that this status does not share. */

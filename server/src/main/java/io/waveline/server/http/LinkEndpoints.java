@@ -3,6 +3,7 @@ package io.waveline.server.http;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
+import io.waveline.drain.state.DrainTarget;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.server.NodeAccess;
@@ -141,6 +142,15 @@ public final class LinkEndpoints {
         FabricViews.describeDevice(topology, device, health.getDeviceHealth(device), links));
   }
 
+  private Optional<String> findBudgetObjection(DrainTarget target) {
+    return node.query(
+        analyzer ->
+            analyzer
+                .getState()
+                .getDrains()
+                .findBudgetObjection(target, node.getPublication().getClusterTimeMs()));
+  }
+
   private void getLink(Context context) {
     String id = context.pathParam("id");
     FabricAtTime fabric = TimeSelection.loadFabric(node, context);
@@ -174,11 +184,12 @@ public final class LinkEndpoints {
       long endMs = snapshot.recentWindows().getFirst().endMs();
       drain =
           DrainStatus.assessLink(
-              routing.get(),
-              id,
-              health::isImpaired,
-              findExplanation(snapshot.verdict(), id),
-              node.query(analyzer -> analyzer.getState().getDrains().getReservations(endMs)));
+                  routing.get(),
+                  id,
+                  health::isImpaired,
+                  findExplanation(snapshot.verdict(), id),
+                  node.query(analyzer -> analyzer.getState().getDrains().getReservations(endMs)))
+              .countBudget(findBudgetObjection(DrainTarget.of(topology, link)));
       explanation = explanation.map(drain::restrictAdvice);
     }
     Optional<LinkLosses.Estimate> loss =

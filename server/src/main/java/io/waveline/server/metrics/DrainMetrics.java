@@ -1,6 +1,6 @@
 package io.waveline.server.metrics;
 
-import io.waveline.window.drain.Drain;
+import io.waveline.drain.state.Drain;
 import java.util.List;
 
 /** The metrics of the drains that the cluster retains. */

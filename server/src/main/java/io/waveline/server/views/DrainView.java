@@ -1,9 +1,9 @@
 package io.waveline.server.views;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.waveline.drain.state.Drain;
 import io.waveline.fabric.Topology;
 import io.waveline.server.views.FabricViews.LinkView;
-import io.waveline.window.drain.Drain;
 import org.jspecify.annotations.Nullable;
 
 /** A drain with the present id and the ports of its link, unless that has left the inventory. */

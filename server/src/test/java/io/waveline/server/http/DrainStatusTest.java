@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.state.DrainReservations;
 import io.waveline.common.IpAddress;
+import io.waveline.drain.state.DrainTarget;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
@@ -15,7 +16,6 @@ import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.window.Maintenance;
 import io.waveline.window.WindowMaintenance;
-import io.waveline.window.drain.DrainTarget;
 import io.waveline.window.verdict.Evidence;
 import io.waveline.window.verdict.LinkExplanation;
 import java.util.List;
@@ -99,6 +99,6 @@ class DrainStatusTest {
         "L0",
         _ -> false,
         explanation,
-        new DrainReservations(targets, scheduled, objections));
+        new DrainReservations(targets, scheduled, objections, null));
   }
 }

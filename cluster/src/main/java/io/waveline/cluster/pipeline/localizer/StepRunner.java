@@ -10,16 +10,14 @@ import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.WindowInputVersions;
 import io.waveline.common.Compression;
 import io.waveline.common.Windows;
+import io.waveline.detector.DrainAnalysis;
 import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.Localizer;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.storage.segment.SegmentContent;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
-import io.waveline.window.WindowMaintenance;
 import io.waveline.window.checkpoint.Checkpoint;
-import io.waveline.window.drain.DrainObservation;
-import io.waveline.window.drain.DrainQuery;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -30,16 +28,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs the steps of frozen windows in order. Each starts from the checkpoint in memory as soon as
  * the one before has ended, while that one is still being stored and committed.
  */
 final class StepRunner {
-  private static final Logger LOG = LoggerFactory.getLogger(StepRunner.class);
-
   private static final long RETRY_DELAY_MS = 500;
 
   /** Fewer participants' counts arrive in less time than encoding them twice takes. */
@@ -55,6 +49,7 @@ final class StepRunner {
   private final long attempt;
   private final StepFailures failures;
   private final LoadTracker loads;
+  private final DrainReporter drains;
   private final LocalizerWatchdog watchdog;
   private final boolean isDedicated;
   private final boolean requestsPartialCounts;
@@ -106,6 +101,7 @@ final class StepRunner {
     this.requestsPartialCounts =
         assignment.listParticipants().size() >= MIN_PARTIAL_COUNT_PARTICIPANTS;
     this.attempt = assignment.attempt();
+    this.drains = new DrainReporter(services, attempt);
     this.failures = assignment.stepFailures();
   }
 
@@ -155,6 +151,7 @@ final class StepRunner {
 
   void close() {
     closed = true;
+    drains.close();
     nextInput.cancel();
   }
 
@@ -351,29 +348,21 @@ final class StepRunner {
               summaries.stream().mapToLong(summary -> summary.length).sum());
     }
     long endMs = window.getStartMs() + Windows.LENGTH_MS;
-    List<DrainQuery> drains = services.state().getDrains().listQueries(endMs);
-    WindowMaintenance scheduled = services.state().getDrains().selectScheduledMaintenance(endMs);
+    DrainAnalysis analysis = step.getDrains();
+    Supplier<DrainReporter.CommitPart> countDrains = drains.prepareCommitPart(endMs, analysis);
     offload(
         window.getStartMs(),
         () -> {
           step.accept(summaries);
-          return observeDrains(step, drains, scheduled);
+          return step.isDone() ? countDrains.get() : DrainReporter.CommitPart.EMPTY;
         },
-        observations -> {
-          window.setDrainObservations(observations);
+        part -> {
+          if (step.isDone()) {
+            window.setDrains(
+                drains.finishStep(endMs, analysis, part), drains::reportCommittedWindows);
+          }
           runRound(window, step);
         });
-  }
-
-  /** A failure must not count as one of the step, or a drain could change the window's verdict. */
-  private static List<DrainObservation> observeDrains(
-      InProcessStep step, List<DrainQuery> drains, WindowMaintenance scheduled) {
-    try {
-      return step.isDone() ? step.observeDrains(drains, scheduled) : List.of();
-    } catch (RuntimeException failure) {
-      LOG.error("cannot observe the {} open drains", drains.size(), failure);
-      return List.of();
-    }
   }
 
   private void finishStep(WindowCommit window, WindowResult result) {

@@ -13,11 +13,9 @@ import io.waveline.detector.step.WindowResult;
 import io.waveline.storage.blob.BlobStore;
 import io.waveline.storage.segment.SegmentContent;
 import io.waveline.storage.segment.StoredSegment;
-import io.waveline.window.drain.DrainObservation;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.Verdict;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +71,8 @@ final class WindowCommit {
   private @Nullable InputCheckpoint inputCheckpoint;
   private @Nullable Output output;
   private @Nullable EncodedBlob manifest;
-  private List<DrainObservation> drainObservations = List.of();
+  private DrainReporter.CommitPart drains = DrainReporter.CommitPart.EMPTY;
+  private Runnable onClose = () -> {};
 
   private final Upload checkpointUpload = new Upload();
   private final Upload verdictAndManifestUpload = new Upload();
@@ -155,9 +154,10 @@ final class WindowCommit {
     checkpoint.setListener(this::advance);
   }
 
-  /** Precedes {@link #setOutput}. */
-  void setDrainObservations(List<DrainObservation> observations) {
-    drainObservations = observations;
+  /** Precedes {@link #setOutput}. {@code listener} runs once it is committed or abandoned. */
+  void setDrains(DrainReporter.CommitPart part, Runnable listener) {
+    drains = part;
+    onClose = listener;
   }
 
   void setOutput(Output stepOutput) {
@@ -180,6 +180,7 @@ final class WindowCommit {
     if (inputCheckpoint != null) {
       inputCheckpoint.cancel();
     }
+    onClose.run();
   }
 
   private @Nullable StoredSegment getStoredInput() {
@@ -247,9 +248,9 @@ final class WindowCommit {
     services
         .stateLog()
         .propose(
-            drainObservations.isEmpty()
+            drains.observations().isEmpty()
                 ? commit
-                : new Command.CommitWindowWithDrains(commit, drainObservations),
+                : new Command.CommitWindowWithDrains(commit, drains.observations()),
             blobLease,
             result -> {
               if (result == CommandResult.UNKNOWN) {
@@ -263,9 +264,7 @@ final class WindowCommit {
 
   /** A verdict does not depend on drains, but the advice of a published alarm must. */
   private AlarmChange countDrains(AlarmChange change) {
-    Map<String, String> objections =
-        drainObservations.isEmpty() ? null : drainObservations.getFirst().objections();
-    String reason = objections == null ? null : objections.get(change.link());
+    String reason = drains.objections().get(change.link());
     return reason == null || change.reason() != null ? change : change.withObjection(reason);
   }
 

@@ -1,4 +1,4 @@
-package io.waveline.window.drain;
+package io.waveline.drain.state;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonValue;

@@ -1,8 +1,8 @@
-package io.waveline.window.drain;
+package io.waveline.drain.state;
 
-import io.waveline.window.drain.Drain.Outcome;
-import io.waveline.window.drain.Drain.Result;
-import io.waveline.window.drain.Drain.State;
+import io.waveline.drain.state.Drain.Outcome;
+import io.waveline.drain.state.Drain.Result;
+import io.waveline.drain.state.Drain.State;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Optional;

@@ -1,4 +1,4 @@
-package io.waveline.window.drain;
+package io.waveline.drain.state;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,4 +2,4 @@
  * Drains of links: what the localizer observes of them in a window, and how that advances them. No
  * verdict depends on anything in this package.
  */
-package io.waveline.window.drain;
+package io.waveline.drain.state;

@@ -1,9 +1,9 @@
-package io.waveline.window.drain;
+package io.waveline.drain.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.window.drain.Drain.Result;
-import io.waveline.window.drain.Drain.State;
+import io.waveline.drain.state.Drain.Result;
+import io.waveline.drain.state.Drain.State;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;

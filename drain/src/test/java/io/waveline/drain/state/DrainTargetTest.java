@@ -1,4 +1,4 @@
-package io.waveline.window.drain;
+package io.waveline.drain.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,11 +1,11 @@
-package io.waveline.window.drain;
+package io.waveline.drain.state;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.waveline.window.drain.Drain.State;
-import io.waveline.window.drain.DrainObservation.Service;
+import io.waveline.drain.state.Drain.State;
+import io.waveline.drain.state.DrainObservation.Service;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -31,6 +31,9 @@ public final class DrainProgress {
 
   /** The most windows for which a decision waits to measure the link's load and slow flows. */
   private static final int MAX_PENDING_WINDOW_COUNT = 4;
+
+  /** The longest time after its request for which a drain waits for the exporters. */
+  private static final long MAX_EXPORT_WAIT_MS = 120_000;
 
   private DrainRequest request;
   private long offset;
@@ -64,6 +67,9 @@ public final class DrainProgress {
 
   /** True if {@link DrainQuery#mayBeStandby}. Absent before log version 15. */
   private @Nullable Boolean mayBeStandby;
+
+  /** The end of the latest window that {@link #awaitExport} got. Absent before log version 16. */
+  private @Nullable Long awaitedExportMs;
 
   @JsonCreator
   public DrainProgress(@JsonProperty("request") DrainRequest request) {
@@ -133,6 +139,22 @@ public final class DrainProgress {
     if (service != Service.IN_SERVICE) {
       wasUnseenInService = true;
     }
+  }
+
+  /** Returns the time from which the timeout of a pending drain counts. */
+  public long getDecisionStartMs() {
+    return awaitedExportMs == null
+        ? request.timeMs()
+        : Math.clamp(awaitedExportMs, request.timeMs(), request.timeMs() + MAX_EXPORT_WAIT_MS);
+  }
+
+  /** Adds a window that cannot decide a pending drain, because exporters may still hold records. */
+  public void awaitExport(DrainObservation observation, long observedMs) {
+    awaitedExportMs = observedMs;
+    pendingWindowCount++;
+    ignoredLinks = Objects.requireNonNullElse(ignoredLinks, observation.ignoredLinks());
+    addEarlierTraffic(observation);
+    detail = Objects.requireNonNull(observation.safety()).reason();
   }
 
   /**
