@@ -85,7 +85,20 @@ interface Analyzer {
   zone: string;
   http_url: string;
 }
+interface Headroom {
+  ratio: number;
+  step_ms: number;
+  owner_work_ms: number;
+  delay_ms: number;
+}
+interface WindowTiming {
+  start_ms: number;
+  localizer_id: number;
+  delay_ms: number;
+  stages: { name: string; duration_ms: number; waited_for?: string }[];
+}
 interface ClusterStatus {
+  headroom?: Headroom;
   monitoring: Monitoring;
   replay: boolean;
   cluster_id: string;

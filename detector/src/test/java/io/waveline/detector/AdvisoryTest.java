@@ -73,7 +73,11 @@ class AdvisoryTest {
     assertThat(fabric.runWindows(3, slowLink(UPLINK)).listAlarmChanges())
         .containsExactly(UPLINK + " raised");
     assertThat(listAdvisoryChanges(fabric))
-        .containsExactly(UPLINK_SET + " raised", UPLINK_SET + " ALARMED");
+        .containsExactly(
+            UPLINK_SET + " raised",
+            UPLINK_SET + " RELOCALIZED",
+            "SUSPECTED_FAULT [" + UPLINK + "] raised",
+            "SUSPECTED_FAULT [" + UPLINK + "] ALARMED");
   }
 
   @Test

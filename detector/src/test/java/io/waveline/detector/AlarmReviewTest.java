@@ -17,7 +17,7 @@ class AlarmReviewTest {
   private static final Consumer<Flow> SLOW_SERVICE =
       slowFlows(flow -> flow.hasHost(HOST) && flow.key.destinationPort() == 80);
 
-  private final TestFabric fabric = new TestFabric();
+  private final TestFabric fabric = new TestFabric().promoteConfirmedFaults();
 
   private static void blockSomeFlows(Flow flow) {
     flow.isStalled = flow.hasHost(HOST) && flow.key.sourcePort() % 14 == 0;
@@ -76,6 +76,7 @@ class AlarmReviewTest {
   void keepsTheAlarmOfACongestedLinkWhoseFaultBecomesMilder() {
     TestFabric run =
         new TestFabric()
+            .promoteConfirmedFaults()
             .runWindows(30, HEALTHY)
             .runWindows(20, TestFabric.delayFlows(80, flow -> flow.hasHost(HOST)));
     runIncast(run, TestFabric.delayFlows(10, flow -> flow.hasHost(HOST)));

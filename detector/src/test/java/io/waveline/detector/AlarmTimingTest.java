@@ -1,5 +1,6 @@
 package io.waveline.detector;
 
+import static io.waveline.detector.AdvisoryTest.listAdvisoryChanges;
 import static io.waveline.detector.TestFabric.HEALTHY;
 import static io.waveline.detector.TestFabric.HOSTS_PER_RACK;
 import static io.waveline.detector.TestFabric.delayFlows;
@@ -7,6 +8,7 @@ import static io.waveline.detector.TestFabric.slowFlows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.detector.TestFabric.Flow;
+import io.waveline.window.verdict.Symptom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -15,7 +17,9 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * An alarm waits for one active timeout only if flows that are not yet exported could be the cause.
+ * Naming waits for one active timeout only if flows that are not yet exported could be the cause.
+ * An alarm or a confirmed advisory also waits for flows that start 10 s later, or 30 s for
+ * blocking.
  */
 @Tag("integration")
 class AlarmTimingTest {
@@ -28,10 +32,19 @@ class AlarmTimingTest {
 
   @ParameterizedTest
   @MethodSource("listImpairmentsThatNoQueueCauses")
-  void alarmsInTheFirstWindowIfNoQueueCouldCauseTheImpairment(
+  void namesTheLinkInTheFirstWindowIfNoQueueCouldCauseTheImpairment(
       String link, Consumer<Flow> impairment) {
-    assertThat(fabric.runWindows(1, impairment).listAlarmChanges())
-        .containsExactly(link + " raised");
+    assertThat(listAdvisoryChanges(fabric.runWindows(1, impairment)))
+        .containsExactly("SUSPECTED_FAULT [" + link + "] raised");
+    boolean isBlocking =
+        fabric.verdicts.getLast().advisoryChanges().getFirst().symptom() == Symptom.BLACKHOLE;
+
+    fabric.runWindows(
+        (isBlocking ? TestFabric.BLOCKING_ALARM_WINDOWS : TestFabric.ALARM_WINDOWS) - 2,
+        impairment);
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.listConfirmedLinks()).isEmpty();
+    fabric.runWindows(1, impairment).assertPaged(link);
   }
 
   @ParameterizedTest
@@ -39,8 +52,8 @@ class AlarmTimingTest {
   void waitsOneActiveTimeoutIfAQueueCouldCauseTheImpairment(
       String link, Consumer<Flow> impairment) {
     assertThat(fabric.runWindows(ACTIVE_TIMEOUT_WINDOWS, impairment).listAlarmChanges()).isEmpty();
-    assertThat(fabric.runWindows(2, impairment).listAlarmChanges())
-        .containsExactly(link + " raised");
+    assertThat(fabric.listConfirmedLinks()).isEmpty();
+    fabric.runWindows(2, impairment).assertPaged(link);
   }
 
   static Stream<Arguments> listImpairmentsThatNoQueueCauses() {

@@ -25,11 +25,13 @@ class BaselineMemoryTest {
   @ParameterizedTest
   @ValueSource(strings = {HOST_LINK, "rack2-spine1"})
   void namesALatencyThatGrowsForAnHour(String link) {
-    for (int step = 0; step < 120 && fabric.listAlarmChanges().isEmpty(); step++) {
+    for (int step = 0;
+        step < 120 && fabric.listAlarmChanges().isEmpty() && fabric.listConfirmedLinks().isEmpty();
+        step++) {
       fabric.runWindows(
           6, TestFabric.delayFlows(0.005 * Math.pow(1.045, step), flow -> flow.crosses(link)));
     }
-    assertThat(fabric.listAlarmChanges()).containsExactly(link + " raised");
+    fabric.assertPaged(link);
   }
 
   @Test
@@ -38,7 +40,7 @@ class BaselineMemoryTest {
         .runWindows(180, SLOW_HOST)
         .runWindows(6, HEALTHY)
         .runWindows(20, TestFabric.delayFlows(1, flow -> flow.hasHost(HOST)));
-    assertThat(fabric.listAlarmChanges()).containsExactly(HOST_LINK + " raised");
+    fabric.assertOnlyConfirmed(HOST_LINK);
   }
 
   @Test
@@ -57,6 +59,7 @@ class BaselineMemoryTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aSlowServiceEndsAnAlarmOnlyIfTheLinkIsRepaired(boolean isRepaired) {
+    fabric.promoteConfirmedFaults();
     fabric.runWindows(14, slowLink(HOST_LINK));
     fabric.runWindows(
         50,

@@ -31,10 +31,16 @@ class DetectorTest {
 
   @Test
   void namesAnUplinkWithItsEvidenceAndNothingElse() {
-    warmUp().runWindows(1, slowLink(UPLINK));
+    warmUp().runWindows(TestFabric.ALARM_WINDOWS, slowLink(UPLINK));
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
     AlarmChange alarm = fabric.verdicts.getLast().alarmChanges().getFirst();
     assertThat(alarm.safeToDrain()).isTrue();
+    assertThat(alarm.explanation().reason())
+        .contains(
+            "contrast (0 of 3 control links at rack2 impaired and 0 of 5 control links at spine1")
+        .containsPattern("blindness \\(.* in \\d+ sampled flows\\)")
+        .contains("no queue (both directions are impaired")
+        .containsPattern("persistence \\(new flows show it again after 1\\d s\\)");
     assertThat((double) alarm.evidence().outlierFlows())
         .isGreaterThan(100 * alarm.evidence().expectedOutlierFlows());
     fabric.runWindows(20, slowLink(UPLINK));
@@ -51,9 +57,10 @@ class DetectorTest {
 
   @Test
   void namesABlackholedHostLinkWhichIsNotSafeToDrain() {
-    warmUp().runWindows(1, flow -> flow.isStalled = flow.hasHost(HOST));
-    assertThat(fabric.listAlarmChanges()).containsExactly(HOST_LINK + " raised");
-    assertThat(fabric.verdicts.getLast().alarmChanges().getFirst().safeToDrain()).isFalse();
+    warmUp()
+        .runWindows(TestFabric.BLOCKING_ALARM_WINDOWS, flow -> flow.isStalled = flow.hasHost(HOST));
+    fabric.assertOnlyConfirmed(HOST_LINK);
+    assertThat(fabric.verdicts.getLast().details().links().getFirst().safeToDrain()).isFalse();
   }
 
   @Test
@@ -62,7 +69,8 @@ class DetectorTest {
     warmUp()
         .runWindows(6, slowLink(UPLINK).andThen(slowLink(otherUplink)).andThen(slowLink("host13")));
     assertThat(fabric.listAlarmChanges())
-        .containsExactlyInAnyOrder(UPLINK + " raised", otherUplink + " raised", "host13 raised");
+        .containsExactlyInAnyOrder(UPLINK + " raised", otherUplink + " raised");
+    assertThat(fabric.listConfirmedLinks()).containsExactly("host13");
   }
 
   @Test
@@ -83,13 +91,13 @@ class DetectorTest {
   @ParameterizedTest
   @CsvSource({"true, 0", "false, 1"})
   void waitsForTheFirstSliceOfFlowsThatCouldFillTheLink(
-      boolean hasElephant, int expectedAlarmCount) {
+      boolean hasElephant, int expectedConfirmedCount) {
     long onsetMs = warmUp().getWindowStartMs();
     Consumer<Flow> impairment =
         TestFabric.delayFlows(
             flow -> flow.hasHost(HOST) && flow.endMs >= onsetMs && flow.octets < 1e9);
     fabric.runWindows(2, impairment);
-    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.listConfirmedLinks()).isEmpty();
     for (int slice = 0; slice < 3; slice++) {
       if (hasElephant) {
         Flow elephant = fabric.new Flow(0, HOST);
@@ -99,7 +107,10 @@ class DetectorTest {
       }
       fabric.runWindows(2, impairment);
     }
-    assertThat(fabric.listAlarmChanges()).hasSize(expectedAlarmCount);
+    assertThat(fabric.listConfirmedLinks())
+        .hasSize(expectedConfirmedCount)
+        .allMatch(HOST_LINK::equals);
+    assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
   @Test
@@ -190,7 +201,7 @@ class DetectorTest {
 
   @Test
   void supersedesTheAlarmOfADrainedLink() {
-    warmUp().runWindows(2, slowLink(UPLINK)).drainUplink(2, 1);
+    warmUp().runWindows(TestFabric.ALARM_WINDOWS, slowLink(UPLINK)).drainUplink(2, 1);
     assertThat(fabric.runWindows(5, HEALTHY).listAlarmChanges())
         .containsExactly(UPLINK + " raised");
     assertThat(fabric.runWindows(1, HEALTHY).listAlarmChanges())
@@ -243,6 +254,7 @@ class DetectorTest {
 
   @Test
   void endsAnAlarmWhoseIdIsGivenToAnotherCable() {
+    fabric.promoteConfirmedFaults();
     String newId = "host" + (Integer.parseInt(HOST_LINK.substring("host".length())) + 1);
     warmUp().runWindows(4, slowLink(HOST_LINK)).hostLinkIdOffset = 1;
     assertThat(fabric.runWindows(1, slowLink(HOST_LINK)).listAlarmChanges())
@@ -254,6 +266,7 @@ class DetectorTest {
 
   @Test
   void carriesAlarmsAndBaselinesOverATopologyChange() {
+    fabric.promoteConfirmedFaults();
     warmUp().runWindows(2, slowLink(UPLINK)).idleHostCount = 3;
     fabric.runWindows(4, slowLink(UPLINK).andThen(slowLink(HOST_LINK)));
     assertThat(fabric.listAlarmChanges())

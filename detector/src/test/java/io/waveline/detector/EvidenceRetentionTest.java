@@ -28,7 +28,7 @@ class EvidenceRetentionTest {
   @Test
   void namesAWeakFaultWhoseRoutesFlap() {
     flapRoutes(12, 1, EvidenceRetentionTest::addRareTimeouts);
-    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+    fabric.assertOnlyConfirmed(UPLINK);
   }
 
   @Test

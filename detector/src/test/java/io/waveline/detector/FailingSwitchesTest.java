@@ -51,10 +51,10 @@ class FailingSwitchesTest {
 
   /** Less than a tenth of the link's slow flows avoid the spine. */
   @Test
-  void raisesTheAlarmOfAMilderFaultWhileASpineIsLossy() {
+  void confirmsAMilderFaultOfAHostLinkWhileASpineIsLossy() {
     runWindows(16, HEALTHY);
     runLossySpineWithMilderFault(flow -> flow.hasHost(7));
-    assertThat(fabric.listAlarmChanges()).containsExactly("host7 raised");
+    fabric.assertOnlyConfirmed("host7");
     assertThat(listAdvisories(fabric.verdicts))
         .filteredOn(advisory -> advisory.startsWith("SWITCH"))
         .containsExactly("SWITCH spine1");
@@ -62,13 +62,11 @@ class FailingSwitchesTest {
 
   /** The rack's other uplink leads to the lossy spine, so both of its uplinks are slow. */
   @Test
-  void raisesTheAlarmOfAMilderFaultOnTheOnlyUplinkThatAvoidsALossySpine() {
+  void confirmsAMilderFaultOnTheOnlyUplinkThatAvoidsALossySpine() {
     String uplink = TestFabric.getUplinkId(2, 0);
     useTwoSpines();
     runLossySpineWithMilderFault(flow -> flow.crosses(uplink));
-    assertThat(fabric.listAlarmChanges())
-        .as("alarms for the uplink")
-        .containsExactly(uplink + " raised");
+    fabric.assertOnlyConfirmed(uplink);
   }
 
   @Test

@@ -34,6 +34,7 @@ class HostAttachmentsTest {
 
   @Test
   void addsACaveatIfFlowsEnterByThePortOfAnotherHost() {
+    fabric.promoteConfirmedFaults();
     fabric.ingressIfindex = flow -> getListedIfindex(flow) + (flow.source == HOST ? 1 : 0);
     runFault();
     assertThat(fabric.verdicts.stream().flatMap(verdict -> verdict.alarmChanges().stream()))
@@ -43,10 +44,10 @@ class HostAttachmentsTest {
   }
 
   @Test
-  void raisesAnAlarmIfTheSwitchReportsAVlanInterfaceForAllHosts() {
+  void confirmsTheFaultIfTheSwitchReportsAVlanInterfaceForAllHosts() {
     fabric.ingressIfindex = _ -> UNLISTED_IFINDEX;
     runFault();
-    assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
+    fabric.assertOnlyConfirmed("host20");
     assertThat(listContradictedHosts()).isEmpty();
   }
 
@@ -69,7 +70,7 @@ class HostAttachmentsTest {
   }
 
   @Test
-  void raisesAnAlarmIfAllRemoteFlowsEnterTheDestinationsSwitchByAnUnlistedBundle() {
+  void confirmsTheFaultIfAllRemoteFlowsEnterTheDestinationsSwitchByAnUnlistedBundle() {
     fabric.exportingRack = flow -> flow.destination / HOSTS_PER_RACK;
     fabric.ingressIfindex =
         flow ->
@@ -80,12 +81,13 @@ class HostAttachmentsTest {
 
     runFault();
 
-    assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
+    fabric.assertOnlyConfirmed("host20");
     assertThat(listContradictedHosts()).isEmpty();
   }
 
   @Test
   void endsAnEarlierAlarmOnceTheRecordsShowAnUnlistedPort() {
+    fabric.promoteConfirmedFaults();
     runFault();
     fabric.ingressIfindex =
         flow ->

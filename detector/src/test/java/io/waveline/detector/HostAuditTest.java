@@ -48,11 +48,12 @@ class HostAuditTest {
   @MethodSource("listFaults")
   void namesAFaultFromTheStartAlthoughTheTopologyChangesDuringItsAudit(Consumer<Flow> fault) {
     fabric.runWindows(11, fault).idleHostCount = 1;
-    assertThat(fabric.runWindows(13, fault).listAlarmChanges()).containsExactly("host20 raised");
+    fabric.runWindows(13, fault).assertOnlyConfirmed("host20");
   }
 
   @Test
   void endsTheAlarmOfASlowerHostAfterTheRepair() {
+    fabric.promoteConfirmedFaults();
     Consumer<Flow> fault = delayFlows(flow -> flow.hasHost(HOST));
     fabric.runWindows(32, slowHost(2).andThen(fault)).runWindows(26, slowHost(2));
     assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised", "host20 RECOVERED");

@@ -27,7 +27,7 @@ class HostSymptomsTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {0.2, 0.25, 0.3, 0.35, 0.4})
-  void raisesALossAlarmForHeavyLoss(double lossRate) {
+  void confirmsHeavyLossAsLoss(double lossRate) {
     runFault(
         flow -> {
           // A handshake needs both of its packets, whereas later ACKs are cumulative.
@@ -38,11 +38,10 @@ class HostSymptomsTest {
             flow.durationMs += drawBackoffMs(DATA_TIMEOUT_MS, lossRate);
           }
         });
-    assertThat(fabric.listAlarmChanges())
-        .as("alarms for heavy loss")
-        .containsExactly("host" + HOST + " raised");
-    assertThat(fabric.verdicts.stream().flatMap(verdict -> verdict.alarmChanges().stream()))
-        .extracting(AlarmChange::symptom)
+    fabric.assertOnlyConfirmed("host" + HOST);
+    assertThat(listRaisedAdvisories())
+        .filteredOn(change -> change.confirmed() != null)
+        .extracting(AdvisoryChange::symptom)
         .containsExactly(Symptom.LOSS);
     assertThat(listRaisedAdvisories())
         .extracting(AdvisoryChange::summary)

@@ -60,7 +60,7 @@ class LocalizationTest {
             blockedFlows.add(flow);
           }
         };
-    warmUp().runWindows(3, blackhole).drainUplink(2, 1);
+    warmUp().runWindows(TestFabric.BLOCKING_ALARM_WINDOWS, blackhole).drainUplink(2, 1);
     fabric.runWindows(4, HEALTHY);
     blockedFlows.removeIf(flow -> !flow.sendsDataOver(getUplinkId(2, 2)));
     for (int window = 0; window < 4; window++) {

@@ -60,7 +60,7 @@ class MaintenanceTest {
 
     fabric.runWindows(16, slowLink(link));
 
-    assertThat(fabric.listAlarmChanges()).containsExactly(link + " raised");
+    fabric.assertPaged(link);
   }
 
   @Test
@@ -156,7 +156,7 @@ class MaintenanceTest {
     assertThat(listUnmonitoredLinks(UnmonitoredLinks.Cause.STOPPED_RECORDS)).isEmpty();
 
     fabric.runWindows(16, slowLink("host7"));
-    assertThat(fabric.listAlarmChanges()).containsExactly("host7 raised");
+    fabric.assertOnlyConfirmed("host7");
   }
 
   @Test

@@ -5,7 +5,7 @@ import static io.waveline.detector.TestFabric.delayFlows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.detector.TestFabric.Flow;
-import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.AdvisoryChange;
 import io.waveline.window.verdict.Symptom;
 import io.waveline.window.verdict.Verdict;
 import java.util.Random;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Mild faults of a host link raise one alarm with the right symptom within a minute. */
+/** Mild faults of a host link get one confirmed advisory with the right symptom within a minute. */
 @Tag("integration")
 class MildHostLinkFaultTest {
   private static final int HOST = 20;
@@ -23,7 +23,7 @@ class MildHostLinkFaultTest {
 
   @Test
   void namesADelayOfOneMillisecondPerRoundTrip() {
-    assertAlarm(delayFlows(1, flow -> flow.hasHost(HOST)), Symptom.LATENCY);
+    assertConfirmed(delayFlows(1, flow -> flow.hasHost(HOST)), Symptom.LATENCY);
   }
 
   /** The lowest probability gives about 6% of the flows of {@link TestFabric} a timeout. */
@@ -31,7 +31,7 @@ class MildHostLinkFaultTest {
   @ValueSource(doubles = {0.0003, 0.001, 0.003})
   void namesRetransmissionTimeoutsThatGrowWithAFlowsPackets(double timeoutProbabilityPerPacket) {
     Random random = new Random(1);
-    assertAlarm(
+    assertConfirmed(
         flow -> {
           long packetCount = 2 + flow.octets / 1450;
           double noTimeoutProbability =
@@ -43,15 +43,16 @@ class MildHostLinkFaultTest {
         Symptom.LOSS);
   }
 
-  private static void assertAlarm(Consumer<Flow> fault, Symptom expectedSymptom) {
+  private static void assertConfirmed(Consumer<Flow> fault, Symptom expectedSymptom) {
     TestFabric fabric =
         new TestFabric()
             .runWindows(WINDOWS_PER_MINUTE, HEALTHY)
             .runWindows(WINDOWS_PER_MINUTE, fault);
-    assertThat(fabric.listAlarmChanges()).containsExactly("host" + HOST + " raised");
+    fabric.assertOnlyConfirmed("host" + HOST);
     assertThat(fabric.verdicts)
-        .flatExtracting(Verdict::alarmChanges)
-        .extracting(AlarmChange::symptom)
+        .flatExtracting(Verdict::advisoryChanges)
+        .filteredOn(change -> change.confirmed() != null)
+        .extracting(AdvisoryChange::symptom)
         .containsExactly(expectedSymptom);
   }
 }

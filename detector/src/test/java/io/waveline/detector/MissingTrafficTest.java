@@ -166,7 +166,10 @@ class MissingTrafficTest {
     Consumer<Flow> blackhole = dropFlows(flow -> flow.crosses(UPLINK));
     fabric.runWindows(2, blackhole).loadCheckpoint("checkpoint-version-3-collapse.gz");
     assertThat(fabric.listAlarmChanges()).isEmpty();
-    assertThat(fabric.runWindows(1, blackhole).listAlarmChanges())
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric.runWindows(1, blackhole)))
+        .containsExactly("SUSPECTED_FAULT [" + UPLINK + "] raised");
+    assertThat(
+            fabric.runWindows(TestFabric.BLOCKING_ALARM_WINDOWS - 3, blackhole).listAlarmChanges())
         .containsExactly(UPLINK + " raised");
   }
 

@@ -17,7 +17,7 @@ class OpenMemoryBugsTest {
   private static final int HOST = 20;
   private static final String HOST_LINK = "host" + HOST;
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
-  private static final String NO_ALARM = "the faulty link has no alarm";
+  private static final String NOT_PAGED = "the faulty link has no alarm or confirmed advisory";
   private static final String STALE_ALARM = "alarm changes of a repaired link";
 
   private final TestFabric fabric = new TestFabric();
@@ -25,7 +25,7 @@ class OpenMemoryBugsTest {
   @Test
   void namesAHostLinkThatIsFaultyFromTheStart() {
     fabric.runWindows(24, slowLink(HOST_LINK));
-    assertAlarm(HOST_LINK);
+    assertPaged(HOST_LINK);
   }
 
   /** These are the records of the slow network stack in {@link HostAuditTest}. */
@@ -54,7 +54,7 @@ class OpenMemoryBugsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W52", message = NO_ALARM)
+  @ExpectedFailure(bug = "W52", message = NOT_PAGED)
   void namesAMarginalGradualFaultBetweenRegions() {
     fabric.spineRegion = "east";
     assertRampIsNamedLikeStep(UPLINK, 0.06);
@@ -64,13 +64,13 @@ class OpenMemoryBugsTest {
     TestFabric stepped = new TestFabric();
     stepped.spineRegion = fabric.spineRegion;
     stepped.runWindows(50, HEALTHY).runWindows(24, delayFlows(delayMs, flow -> flow.crosses(link)));
-    assertThat(stepped.listAlarmChanges()).containsExactly(link + " raised");
+    stepped.assertPaged(link);
     fabric.runWindows(50, HEALTHY);
     for (int step = 1; step <= 20; step++) {
       fabric.runWindows(
           step < 20 ? 12 : 24, delayFlows(delayMs * step / 20, flow -> flow.crosses(link)));
     }
-    assertAlarm(link);
+    assertPaged(link);
   }
 
   @Test
@@ -163,11 +163,11 @@ class OpenMemoryBugsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "known-51", message = NO_ALARM)
+  @ExpectedFailure(bug = "known-51", message = NOT_PAGED)
   void namesAShortDelayOfAHostLinkFromTheStart() {
     fabric.runWindows(24, delayFlows(5, flow -> flow.hasHost(HOST)));
 
-    assertAlarm(HOST_LINK);
+    assertPaged(HOST_LINK);
   }
 
   private void runIncast(int windowCount, Consumer<TestFabric.Flow> slowHost) {
@@ -180,11 +180,15 @@ class OpenMemoryBugsTest {
   }
 
   private void raiseAlarm(Consumer<TestFabric.Flow> fault) {
-    fabric.runWindows(30, HEALTHY).runWindows(20, fault);
-    assertAlarm(HOST_LINK);
+    fabric.promoteConfirmedFaults().runWindows(30, HEALTHY).runWindows(20, fault);
+    assertThat(fabric.listAlarmChanges()).contains(HOST_LINK + " raised");
   }
 
-  private void assertAlarm(String link) {
-    assertThat(fabric.listAlarmChanges()).withFailMessage(NO_ALARM).contains(link + " raised");
+  private void assertPaged(String link) {
+    if (link.equals(HOST_LINK)) {
+      assertThat(fabric.listConfirmedLinks()).withFailMessage(NOT_PAGED).contains(link);
+    } else {
+      assertThat(fabric.listAlarmChanges()).withFailMessage(NOT_PAGED).contains(link + " raised");
+    }
   }
 }

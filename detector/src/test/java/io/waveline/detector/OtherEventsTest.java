@@ -104,7 +104,7 @@ class OtherEventsTest {
       fabric.runWindows(
           1, slowFlows(flow -> flow.destination == 30).andThen(TestFabric.slowLink(HOST_LINK)));
     }
-    assertThat(fabric.listAlarmChanges()).containsExactly(HOST_LINK + " raised");
+    fabric.assertOnlyConfirmed(HOST_LINK);
   }
 
   @Test
@@ -172,7 +172,7 @@ class OtherEventsTest {
   @ParameterizedTest
   @CsvSource({"0, false, 0", "0, true, 1", "5, false, 0", "5, true, 1"})
   void tellsABusyHostFromAFaultDuringASurge(
-      int lagWindowCount, boolean hasLinkFault, int expectedAlarmCount) {
+      int lagWindowCount, boolean hasLinkFault, int expectedConfirmedCount) {
     int hostCount = TestFabric.RACK_COUNT * HOSTS_PER_RACK;
     Consumer<Flow> busyHost =
         flow -> {
@@ -196,8 +196,9 @@ class OtherEventsTest {
                       ? TestFabric.slowLink(HOST_LINK)
                       : slowFlows(flow -> flow.destination == HOST)));
     }
-    assertThat(fabric.listAlarmChanges())
-        .isEqualTo(Collections.nCopies(expectedAlarmCount, HOST_LINK + " raised"));
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.listConfirmedLinks())
+        .isEqualTo(Collections.nCopies(expectedConfirmedCount, HOST_LINK));
   }
 
   @Test

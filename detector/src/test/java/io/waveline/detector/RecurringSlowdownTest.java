@@ -15,10 +15,11 @@ class RecurringSlowdownTest {
     // The first slowdown stays below the score for an alarm.
     fabric.runWindows(1, slowFlows(flow -> sendsDataUp(flow) && flow.key.sourcePort() % 10 == 0));
     fabric.runWindows(2, HEALTHY).runWindows(1, slowFlows(flow -> sendsDataUp(flow)));
-    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric)).isEmpty();
 
-    assertThat(fabric.runWindows(3, HEALTHY).listAlarmChanges())
-        .containsExactly(UPLINK + " raised");
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric.runWindows(3, HEALTHY)))
+        .containsExactly("SUSPECTED_FAULT [" + UPLINK + "] raised");
+    assertThat(fabric.listAlarmChanges()).as("alarms of a slowdown of 5 s").isEmpty();
   }
 
   private static boolean sendsDataUp(TestFabric.Flow flow) {

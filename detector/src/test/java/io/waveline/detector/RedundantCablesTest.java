@@ -31,7 +31,6 @@ final class RedundantCablesTest {
   @CsvSource({
     "2, -1, h7-1, Host h7 would keep 1 of its 2 links",
     "2, 1, h7-0, Host h7 would keep 1 of its 2 links",
-    "2, 1, h7-1, Host h7 has no other link that is healthy and in use",
     "1, -1, h7-1, Host h7 would keep 1 of its 2 links",
     "1, -1, t2-s1-1, The bundle would keep 1 of its 2 links",
     "2, -1, t3-s0-0, The bundle would keep 1 of its 2 links"
@@ -43,6 +42,27 @@ final class RedundantCablesTest {
     fabric.runWindows(HEALTHY_WINDOWS, HEALTHY).runUntilAlarmChange(delayLink(link));
     assertThat(fabric.listAlarmChanges()).containsExactly(link + " raised");
     assertThat(getFirstAlarm(fabric).drainReason()).startsWith(drainReason);
+  }
+
+  /** A standby cable has no flows, so it is no control. */
+  @Test
+  void confirmsTheFaultOfTheOnlyActiveCableOfAHost() {
+    RedundantFabric fabric = new RedundantFabric(2);
+    fabric.activeCable = 1;
+    fabric.runWindows(HEALTHY_WINDOWS, HEALTHY).runUntilAlarmChange(delayLink("h7-1"));
+    assertConfirmedOnLastCable(fabric, "h7-1");
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+  }
+
+  private static void assertConfirmedOnLastCable(RedundantFabric fabric, String link) {
+    assertThat(TestFabric.listConfirmedLinks(fabric.verdicts)).containsExactly(link);
+    assertThat(fabric.verdicts.getLast().details().links())
+        .filteredOn(explanation -> explanation.link().equals(link))
+        .singleElement()
+        .satisfies(
+            explanation ->
+                assertThat(explanation.drainReason())
+                    .startsWith("Host h7 has no other link that is healthy and in use"));
   }
 
   @ParameterizedTest
@@ -148,6 +168,11 @@ final class RedundantCablesTest {
     fabric.runWindows(10, HEALTHY);
     assertThat(fabric.listAlarmChanges()).containsExactly(link + " raised", link + " DRAINED");
     fabric.runUntilAlarmChange(delayLink(sibling));
+    if (sibling.startsWith("h")) {
+      assertConfirmedOnLastCable(fabric, sibling);
+      assertThat(fabric.listAlarmChanges()).hasSize(2);
+      return;
+    }
     assertThat(fabric.listAlarmChanges()).hasSize(3).endsWith(sibling + " raised");
     assertThat(listAlarms(fabric).getLast().drainReason()).doesNotContain("of its 2 links");
   }

@@ -51,7 +51,8 @@ final class SampledCablesTest {
   void mildLossTowardAHostMayBeAReceiveQueue() {
     fabric.runWindows(HEALTHY_WINDOWS, HEALTHY).runWindows(20, losePackets("h7-1 down", 0.08));
     assertThat(fabric.listAlarmChanges()).isEmpty();
-    assertThat(fabric.listAdvisories()).containsExactly("SUSPECTED_FAULT [h7-1]");
+    assertThat(fabric.listAdvisories()).containsOnly("SUSPECTED_FAULT [h7-1]");
+    assertThat(TestFabric.listConfirmedLinks(fabric.verdicts)).containsExactly("h7-1");
   }
 
   @ParameterizedTest

@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each flow has one sampled segment and one sampled ACK. */
@@ -52,21 +51,33 @@ class SampledLossTest {
     fabric.rackExport = this::exportSamples;
   }
 
-  @ParameterizedTest
-  @EnumSource(
-      value = EcmpHash.class,
-      names = {"MURMUR3", "OPAQUE"})
-  void lossBetweenSwitchesIsNamedAndAlarmedAndRecovers(EcmpHash hash) {
-    fabric.statedHash = hash;
+  @Test
+  void heavyLossBetweenSwitchesIsNamedAndAlarmedAndRecovers() {
     runWindows(12, _ -> false);
-    runWindows(5, SampledLossTest::leavesByUplink);
+    runWindows(2, SampledLossTest::leavesByUplink);
     assertThat(listAdvisories()).containsExactly("SUSPECTED_FAULT [" + UPLINK + "]");
     assertThat(fabric.listAlarmChanges()).isEmpty();
-    runWindows(15, SampledLossTest::leavesByUplink);
+    runWindows(18, SampledLossTest::leavesByUplink);
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
     runWindows(24, _ -> false);
     assertThat(fabric.listAlarmChanges())
         .containsExactly(UPLINK + " raised", UPLINK + " RECOVERED");
+  }
+
+  /**
+   * The hash spreads the loss over the possible links, so its rate may be one that bursts cause.
+   */
+  @Test
+  void lossBehindAnOpaqueHashIsConfirmedAndRecovers() {
+    fabric.statedHash = EcmpHash.OPAQUE;
+    runWindows(12, _ -> false);
+    runWindows(5, SampledLossTest::leavesByUplink);
+    fabric.assertOnlyConfirmed(UPLINK);
+    runWindows(15, SampledLossTest::leavesByUplink);
+    runWindows(24, _ -> false);
+    fabric.assertOnlyConfirmed(UPLINK);
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .endsWith("SUSPECTED_FAULT [" + UPLINK + "] RECOVERED");
   }
 
   @Test
@@ -129,7 +140,8 @@ class SampledLossTest {
     assertThat(fabric.listAlarmChanges())
         .isEqualTo(hasLowPower ? List.of("host2 raised") : List.of());
     if (!hasLowPower) {
-      assertThat(listAdvisories()).containsExactly("SUSPECTED_FAULT [host2]");
+      assertThat(listAdvisories()).containsOnly("SUSPECTED_FAULT [host2]");
+      fabric.assertOnlyConfirmed("host2");
       runWindows(24, _ -> false);
       assertThat(fabric.verdicts)
           .flatMap(Verdict::advisoryChanges)

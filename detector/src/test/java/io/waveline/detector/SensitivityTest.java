@@ -36,7 +36,7 @@ class SensitivityTest {
         .runWindows(
             16,
             flow -> flow.durationMs += flow.hasHost(HOST) && random.nextDouble() < 0.05 ? 200 : 0);
-    assertThat(fabric.listAlarmChanges()).containsExactly(HOST_LINK + " raised");
+    fabric.assertOnlyConfirmed(HOST_LINK);
   }
 
   @Test

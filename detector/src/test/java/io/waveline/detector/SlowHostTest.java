@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("integration")
 class SlowHostTest {
   private static final int HOST = 20;
+  private static final String HOST_LINK = "host20";
   private static final String ALARM = "host20 raised";
   private static final String ADVISORY = "HOST_OR_LINK [host20]";
   private static final Consumer<Flow> SLOW_HOST = slowHost(6);
@@ -60,22 +61,20 @@ class SlowHostTest {
 
   @ParameterizedTest
   @ValueSource(ints = {12, 125})
-  void raisesAnAlarmForLossBesideASlowHost(int slowWindowCount) {
+  void confirmsLossBesideASlowHost(int slowWindowCount) {
     assertThat(fabric.runWindows(slowWindowCount, SLOW_HOST).listAlarmChanges()).isEmpty();
-    assertThat(fabric.runWindows(12, SLOW_HOST.andThen(createLoss())).listAlarmChanges())
-        .containsExactly(ALARM);
+    fabric.runWindows(12, SLOW_HOST.andThen(createLoss())).assertOnlyConfirmed(HOST_LINK);
   }
 
   @Test
-  void raisesAnAlarmForLossAfterTheHostHasSlowedAgain() {
+  void confirmsLossAfterTheHostHasSlowedAgain() {
     fabric.runWindows(12, SLOW_HOST).runWindows(30, slowHost(15));
     assertThat(fabric.listAlarmChanges()).isEmpty();
-    assertThat(fabric.runWindows(16, slowHost(15).andThen(createLoss())).listAlarmChanges())
-        .containsExactly(ALARM);
+    fabric.runWindows(16, slowHost(15).andThen(createLoss())).assertOnlyConfirmed(HOST_LINK);
   }
 
   @Test
-  void raisesAnAlarmForLossBesideTwoSlowServices() {
+  void confirmsLossBesideTwoSlowServices() {
     Consumer<Flow> slowServices =
         flow ->
             slowHost(
@@ -86,8 +85,7 @@ class SlowHostTest {
                     })
                 .accept(flow);
     assertThat(fabric.runWindows(20, slowServices).listAlarmChanges()).isEmpty();
-    assertThat(fabric.runWindows(12, slowServices.andThen(createLoss())).listAlarmChanges())
-        .containsExactly(ALARM);
+    fabric.runWindows(12, slowServices.andThen(createLoss())).assertOnlyConfirmed(HOST_LINK);
   }
 
   @ParameterizedTest
@@ -116,6 +114,7 @@ class SlowHostTest {
   @ParameterizedTest
   @MethodSource("listFaults")
   void endsAnAlarmBesideASlowHostOnlyAfterTheRepair(Consumer<Flow> fault) {
+    fabric.promoteConfirmedFaults();
     fabric.runWindows(16, fault).runWindows(50, SLOW_HOST.andThen(fault));
     assertThat(fabric.listAlarmChanges()).containsExactly(ALARM);
     assertThat(fabric.runWindows(60, SLOW_HOST).listAlarmChanges())
@@ -149,6 +148,7 @@ class SlowHostTest {
   @ParameterizedTest
   @MethodSource("listFactorSequences")
   void keepsTheAlarmOfAFaultThatASlowHostHides(List<Integer> factors) {
+    fabric.promoteConfirmedFaults();
     Consumer<Flow> latency = delayFlows(2, flow -> flow.hasHost(HOST));
     fabric.runWindows(20, latency);
     for (int factor : factors) {

@@ -141,6 +141,7 @@ class StaleIfindexesTest {
 
   @Test
   void keepsTheAlarmOfAHostLinkThatAddressesIdentify() {
+    fabric.promoteConfirmedFaults().workerCount = 1;
     fabric.hostPortName = index -> "swp" + index;
     fabric.runWindows(24, HEALTHY).runWindows(12, TestFabric.slowLink("host12"));
 

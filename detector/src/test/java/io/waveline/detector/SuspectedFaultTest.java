@@ -40,7 +40,9 @@ class SuspectedFaultTest {
     assertThat(listAdvisoryChanges(fabric)).containsExactly(ADVISORY + " raised");
     AdvisoryChange change = fabric.verdicts.getLast().advisoryChanges().getFirst();
     assertThat(change.symptom()).isEqualTo(Symptom.LATENCY);
-    assertThat(change.summary()).contains("but bulk transfers").doesNotContain("times as likely");
+    assertThat(change.summary())
+        .contains("but an alarm needs no queue (bulk transfers")
+        .doesNotContain("times as likely");
   }
 
   @Test
@@ -53,12 +55,11 @@ class SuspectedFaultTest {
   }
 
   @Test
-  void endsAsAlarmedIfTheDelayLastsAndNoLinkHasHadSuchAQueue() {
+  void confirmsALastingDelayThatUnsampledFlowsCouldCause() {
     fabric.runWindows(16, UPWARD_DELAY);
 
-    assertThat(listAdvisoryChanges(fabric))
-        .containsExactly(ADVISORY + " raised", ADVISORY + " ALARMED");
-    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+    assertThat(listAdvisoryChanges(fabric)).containsExactly(ADVISORY + " raised");
+    fabric.assertOnlyConfirmed(UPLINK);
   }
 
   @Test
@@ -86,11 +87,13 @@ class SuspectedFaultTest {
   }
 
   @Test
-  void raisesTheAlarmForABlackholeWithoutAnAdvisory() {
-    fabric.runWindows(4, flow -> flow.isStalled = flow.crosses(UPLINK));
+  void namesABlackholeUntilItHasLastedForItsAlarm() {
+    fabric.runWindows(
+        TestFabric.BLOCKING_ALARM_WINDOWS, flow -> flow.isStalled = flow.crosses(UPLINK));
 
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
-    assertThat(listAdvisoryChanges(fabric)).isEmpty();
+    assertThat(listAdvisoryChanges(fabric))
+        .containsExactly(ADVISORY + " raised", ADVISORY + " ALARMED");
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.waveline.fabric.EcmpHash;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
@@ -88,6 +89,7 @@ class SwitchAttributionTest {
 
   @Test
   void anAlarmFromDeficitsOutlastsTopologyChanges() {
+    fabric.promoteConfirmedFaults();
     fabric.spinesExport = true;
     fabric.runWindows(10, HEALTHY).runWindows(6, SwitchAttributionTest::losePackets);
     for (int window = 0; window < 24; window++) {
@@ -97,16 +99,34 @@ class SwitchAttributionTest {
   }
 
   @Test
-  void deficitsAloneRaiseAnAlarmBehindAnOpaqueHashAndHoldItUntilTheyEnd() {
+  void mildDeficitsAloneAreConfirmedBehindAnOpaqueHashUntilTheyEnd() {
     fabric.spinesExport = true;
     fabric.statedHash = EcmpHash.OPAQUE;
     fabric.reportsInterfaces = false;
     fabric.workerCount = 3;
     fabric.runWindows(10, HEALTHY);
-    assertThat(fabric.runWindows(5, SwitchAttributionTest::losePackets).listAlarmChanges())
-        .containsExactly(UPLINK + " raised");
-    assertThat(fabric.runWindows(25, SwitchAttributionTest::losePackets).listAlarmChanges())
-        .hasSize(1);
+    fabric.runWindows(5, SwitchAttributionTest::losePackets).assertOnlyConfirmed(UPLINK);
+    List<String> changes = listAdvisoryChanges(fabric);
+    assertThat(listAdvisoryChanges(fabric.runWindows(25, SwitchAttributionTest::losePackets)))
+        .isEqualTo(changes);
+    assertThat(listAdvisoryChanges(fabric.runWindows(14, HEALTHY)))
+        .hasSize(changes.size() + 1)
+        .endsWith("SUSPECTED_FAULT [" + UPLINK + "] RECOVERED");
+  }
+
+  @Test
+  void heavyDeficitsAloneRaiseAnAlarmBehindAnOpaqueHashAndHoldItUntilTheyEnd() {
+    fabric.spinesExport = true;
+    fabric.statedHash = EcmpHash.OPAQUE;
+    fabric.reportsInterfaces = false;
+    Consumer<Flow> loss =
+        flow -> {
+          losePackets(flow);
+          flow.lostPacketCount *= 3;
+        };
+    fabric.runWindows(10, HEALTHY);
+    assertThat(fabric.runWindows(5, loss).listAlarmChanges()).containsExactly(UPLINK + " raised");
+    assertThat(fabric.runWindows(25, loss).listAlarmChanges()).hasSize(1);
     assertThat(fabric.runWindows(14, HEALTHY).listAlarmChanges())
         .containsExactly(UPLINK + " raised", UPLINK + " RECOVERED");
   }
@@ -196,15 +216,19 @@ class SwitchAttributionTest {
 
   @ParameterizedTest
   @CsvSource({"0.05, 1", "5, 0"})
-  void delayWaitsForTheNextCountersOfAPolledPort(double fullWindowCount, int expectedAlarmCount) {
+  void delayWaitsForTheNextCountersOfAPolledPort(
+      double fullWindowCount, int expectedConfirmedCount) {
     Consumer<Flow> delay = TestFabric.delayFlows(flow -> flow.hasHost(HOST));
-    assertThat(runPolledWindows(12, HEALTHY).runWindows(5, delay).listAlarmChanges()).isEmpty();
+    assertThat(runPolledWindows(12, HEALTHY).runWindows(5, delay).listConfirmedLinks()).isEmpty();
     utilization = fullWindowCount;
-    assertThat(runPolledWindows(1, delay).listAlarmChanges()).hasSize(expectedAlarmCount);
+    assertThat(runPolledWindows(1, delay).listConfirmedLinks())
+        .hasSize(expectedConfirmedCount)
+        .allMatch("host2"::equals);
+    assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
   @Test
-  void delayOfAKnownQueueRaisesAnAlarmOnAnIdlePortWithRareDiscards() {
+  void delayOfAKnownQueueIsConfirmedOnAnIdlePortWithRareDiscards() {
     fabric.samplingInterval = 2;
     utilization = 0.2;
     discardRate = 1e-5;
@@ -216,10 +240,8 @@ class SwitchAttributionTest {
     runPolledWindows(12, HEALTHY);
     runPolledWindows(6, queues);
 
-    assertThat(
-            runPolledWindows(12, TestFabric.delayFlows(flow -> flow.hasHost(HOST)))
-                .listAlarmChanges())
-        .containsExactly("host2 raised");
+    runPolledWindows(12, TestFabric.delayFlows(flow -> flow.hasHost(HOST)))
+        .assertOnlyConfirmed("host2");
   }
 
   @ParameterizedTest

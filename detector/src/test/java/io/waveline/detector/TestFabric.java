@@ -1,8 +1,12 @@
 package io.waveline.detector;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
 import io.waveline.detector.offline.WindowAnalyzer;
+import io.waveline.detector.policy.AlarmPolicy;
+import io.waveline.detector.policy.Decision;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.fabric.Device;
@@ -53,6 +57,11 @@ final class TestFabric {
   static final int[] SERVICE_PORTS = {61_000, 2049, 80};
   static final Consumer<Flow> HEALTHY = _ -> {};
 
+  /** The windows whose flows start over 10 s apart, and over 30 s, which blocking needs. */
+  static final int ALARM_WINDOWS = 3;
+
+  static final int BLOCKING_ALARM_WINDOWS = 7;
+
   private static final long START_MS = 1_800_000_000_000L;
   private static final int FLOWS_PER_WINDOW = 1500;
   private static final int FIRST_UPLINK_IFINDEX = 101;
@@ -88,6 +97,9 @@ final class TestFabric {
   int workerCount = 1;
   Parallelism parallelism = Parallelism.NONE;
   AnalysisSettings settings = AnalysisSettings.DEFAULT;
+
+  /** Applies only with one worker. */
+  private AlarmPolicy policy = AlarmPolicy.DEFAULT;
 
   /** Multiplies the speeds in the inventory. */
   double speedFactor = 1;
@@ -279,6 +291,49 @@ final class TestFabric {
         .toList();
   }
 
+  /** Returns the links of each confirmed advisory so far, joined by commas. */
+  List<String> listConfirmedLinks() {
+    return listConfirmedLinks(verdicts);
+  }
+
+  static List<String> listConfirmedLinks(List<Verdict> verdicts) {
+    return verdicts.stream()
+        .flatMap(verdict -> verdict.advisoryChanges().stream())
+        .filter(change -> Boolean.TRUE.equals(change.confirmed()))
+        .map(change -> String.join(",", change.links()))
+        .toList();
+  }
+
+  /** Asserts that {@code link} has the only confirmed advisory, and that no link has an alarm. */
+  void assertOnlyConfirmed(String link) {
+    assertThat(listConfirmedLinks()).as("confirmed advisories").containsExactly(link);
+    assertThat(listAlarmChanges()).as("alarms").isEmpty();
+  }
+
+  /** Asserts one alarm for an uplink, or one confirmed advisory for a host's only link. */
+  void assertPaged(String link) {
+    if (link.startsWith("host")) {
+      assertOnlyConfirmed(link);
+    } else {
+      assertThat(listAlarmChanges()).as("alarms").containsExactly(link + " raised");
+    }
+  }
+
+  /**
+   * Raises an alarm wherever the default policy confirms an advisory. A test of an open alarm can
+   * then use any link and fault.
+   */
+  TestFabric promoteConfirmedFaults() {
+    policy =
+        (evidence, state) -> {
+          Decision decision = AlarmPolicy.DEFAULT.decide(evidence, state);
+          return decision.level() == Decision.Level.CONFIRMED
+              ? decision.withLevel(Decision.Level.ALARM)
+              : decision;
+        };
+    return this;
+  }
+
   /** Returns the subjects of the latest window's input problem of {@code kind}. */
   List<String> listProblemSubjects(InputProblem.Kind kind) {
     return verdicts.getLast().details().diagnostics().inputProblems().stream()
@@ -389,7 +444,7 @@ final class TestFabric {
     WindowContext context = createContext();
     WindowResult result =
         workerCount == 1
-            ? new WindowAnalyzer(parallelism)
+            ? new WindowAnalyzer(parallelism, policy)
                 .analyzeWindow(context, checkpoint, batches, WindowWorker::addBatch)
             : streamedWindows.analyzeWindow(context, history, checkpoint, batches);
     previousTopology = context.topology();

@@ -24,7 +24,7 @@ class ThresholdMaskingTest {
 
   @Test
   void theFlowsOfEstablishedCausesDoNotLowerTheThresholds() {
-    assertThat(fabric.runWindows(2, slowLink(UPLINK)).listAlarmChanges())
+    assertThat(fabric.runWindows(TestFabric.ALARM_WINDOWS, slowLink(UPLINK)).listAlarmChanges())
         .containsExactly(UPLINK + " raised");
     runWindowWithSlowMajority();
     assertThat(listThresholdShifts()).containsOnly(0);

@@ -88,7 +88,7 @@ class UniformSlowdownTest {
   }
 
   @Test
-  void raisesAnAlarmForLossLongAfterTheHostBecameSlow() {
+  void confirmsLossLongAfterTheHostBecameSlow() {
     Consumer<Flow> slowHost = slowFlows(flow -> flow.hasHost(HOST));
     assertThat(fabric.runWindows(110, slowHost).listAlarmChanges()).isEmpty();
     assertThat(listAdvisoryChanges(fabric)).containsExactly(ADVISORY + " raised");
@@ -100,8 +100,7 @@ class UniformSlowdownTest {
             flow.durationMs += random.nextDouble() < 0.002 ? 200 : 0;
           }
         };
-    assertThat(fabric.runWindows(22, slowHost.andThen(loss)).listAlarmChanges())
-        .containsExactly("host20 raised");
+    fabric.runWindows(22, slowHost.andThen(loss)).assertOnlyConfirmed("host20");
   }
 
   @ParameterizedTest

@@ -359,8 +359,8 @@ class UnknownLoadTest {
   /** The host of a gateway is known only by the port that the outside address is behind. */
   @ParameterizedTest
   @CsvSource({"false, 4, false", "true, 4, false", "false, 100, true"})
-  void outsideFlowWithholdsTheAlarmOfAHostLinkThatItCanFill(
-      boolean isGateway, int divisor, boolean isAlarmExpected) {
+  void outsideFlowWithholdsTheConfirmationOfAHostLinkThatItCanFill(
+      boolean isGateway, int divisor, boolean isConfirmationExpected) {
     int host = SOURCE_RACK * HOSTS_PER_RACK;
     fabric.rackExport =
         (_, record, writer) -> {
@@ -380,8 +380,9 @@ class UnknownLoadTest {
           2, TestFabric.delayFlows(flow -> flow.hasHost(host) && flow.durationMs < 5000));
     }
 
-    assertThat(fabric.listAlarmChanges())
-        .isEqualTo(isAlarmExpected ? List.of("host" + host + " raised") : List.of());
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.listConfirmedLinks())
+        .isEqualTo(isConfirmationExpected ? List.of("host" + host) : List.of());
   }
 
   private void startSourceRackMaintenance() {

@@ -227,7 +227,7 @@ class UnmonitoredLinksTest {
       run.runWindows(4, TestFabric.delayFlows(flow -> flow.hasHost(0)));
     }
 
-    assertThat(fabric.verdicts).anyMatch(verdict -> !verdict.alarmChanges().isEmpty());
+    fabric.assertOnlyConfirmed("host0");
     assertThat(reordered.verdicts.stream().map(verdict -> verdict.window().digest()))
         .isEqualTo(fabric.verdicts.stream().map(verdict -> verdict.window().digest()).toList());
   }

@@ -70,7 +70,9 @@ class WrongInputsTest {
   @Test
   void advisesAgainstDrainingALinkThatReversedNextHopsMayHaveNamed() {
     fabric.reportsInterfaces = false;
-    fabric.runWindows(12, HEALTHY).runWindows(4, WrongInputsTest::stallUpwardFlow);
+    fabric
+        .runWindows(12, HEALTHY)
+        .runWindows(TestFabric.BLOCKING_ALARM_WINDOWS, WrongInputsTest::stallUpwardFlow);
     assertUnverifiedAlarm(TestFabric.getUplinkId(2, 2));
   }
 
@@ -121,7 +123,10 @@ class WrongInputsTest {
                 flow.source / TestFabric.HOSTS_PER_RACK == 2 && flow.sendsDataOver(uplink);
     faulty.reportsInterfaces = false;
     List<TestFabric.Flow> flows =
-        faulty.runWindows(12, HEALTHY).runWindows(4, fault).createFlows(1500, fault);
+        faulty
+            .runWindows(12, HEALTHY)
+            .runWindows(TestFabric.BLOCKING_ALARM_WINDOWS, fault)
+            .createFlows(1500, fault);
     return IntStream.range(0, TestFabric.RACK_COUNT)
         .boxed()
         .flatMap(rack -> faulty.exportFlows(rack, flows).stream())
@@ -234,7 +239,10 @@ class WrongInputsTest {
                         : flow.sendsDataOver(UPLINK)));
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
     assertThat(listAdvisoryChanges(fabric))
-        .containsExactly("LINK_SET [rack2-spine1, rack2-spine2] raised");
+        .containsExactly(
+            "SUSPECTED_FAULT [rack2-spine1] raised",
+            "SUSPECTED_FAULT [rack2-spine1] ALARMED",
+            "LINK_SET [rack2-spine1, rack2-spine2] raised");
   }
 
   @Test
@@ -244,7 +252,7 @@ class WrongInputsTest {
     fabric
         .runWindows(12, HEALTHY)
         .runWindows(
-            4,
+            TestFabric.BLOCKING_ALARM_WINDOWS,
             flow ->
                 flow.isStalled =
                     flow.source / TestFabric.HOSTS_PER_RACK == 2 && flow.sendsDataOver(UPLINK));
@@ -255,7 +263,7 @@ class WrongInputsTest {
   void advisesAgainstDrainingASiblingAfterTheFeedMissedAReordering() {
     fabric.reportsInterfaces = false;
     fabric.runWindows(12, HEALTHY).reversedRack = 2;
-    fabric.runWindows(4, WrongInputsTest::stallUpwardFlow);
+    fabric.runWindows(TestFabric.BLOCKING_ALARM_WINDOWS, WrongInputsTest::stallUpwardFlow);
     assertUnverifiedAlarm(UPLINK);
   }
 

@@ -252,7 +252,7 @@ public final class Episode {
       Impairment.readFrom(reader);
     }
     if (version > 4) {
-      episode.policyState = PolicyState.readFrom(reader);
+      episode.policyState = PolicyState.readFrom(reader, version);
     }
     if (version > 6) {
       episode.establishedCause = reader.readBoolean() ? EstablishedCause.readFrom(reader) : null;

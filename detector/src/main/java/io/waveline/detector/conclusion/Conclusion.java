@@ -1,6 +1,7 @@
 package io.waveline.detector.conclusion;
 
 import io.waveline.detector.localization.CandidateView;
+import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.policy.FaultEvidence;
 import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.Evidence;
@@ -46,6 +47,14 @@ public record Conclusion(
     return measurement.map(Measurement::counts).orElseGet(candidate::summarizeEvidence);
   }
 
+  /** Returns the one of the {@link Hypotheses} against which a recovery is tested. */
+  public int selectHypothesis(CandidateView candidate, Topology topology) {
+    return measurement
+        .filter(_ -> candidate.getScore() < Hypotheses.computeThreshold(topology))
+        .map(measured -> Hypotheses.getWidespreadFault(measured.direction()))
+        .orElseGet(candidate::findBestHypothesis);
+  }
+
   /** Returns the windows since the impairment last showed. Port counters need no slow flows. */
   public int countQuietWindows(CandidateView candidate) {
     return measurement
@@ -84,5 +93,9 @@ public record Conclusion(
 
   public boolean isTraced() {
     return measurement.map(Measurement::isTraced).orElse(true);
+  }
+
+  public FaultEvidence.Source getSource() {
+    return measurement.map(Measurement::source).orElse(FaultEvidence.Source.FLOW_DURATIONS);
   }
 }

@@ -2,7 +2,6 @@ package io.waveline.detector.inference;
 
 import io.waveline.detector.attribution.Attribution;
 import io.waveline.detector.attribution.causes.LinkFault;
-import io.waveline.detector.candidate.Candidate;
 import io.waveline.detector.candidate.Siblings;
 import io.waveline.detector.conclusion.Conclusion;
 import io.waveline.detector.observation.Observation;
@@ -35,20 +34,11 @@ final class StoppedSwitches {
   /** Every flow of a switch with two links crosses both. */
   private static final int MIN_LINK_COUNT = 3;
 
-  /** An upgrade and its rollback, or a switchover and its return, stop a switch this often. */
-  private static final int MAX_STOP_COUNT = 2;
-
-  /** The stall rate of a working switch's local flows, as a share of its blocked uplink's. */
-  private static final double FORWARDING_RATE_RATIO = 0.07;
-
   /** A stopped switch passes at most this multiple of the uplink's share of its local flows. */
   private static final double MAX_PASSED_SHARE_RATIO = 2;
 
   /** The difference of two counts is inexact, so this share of the local flows may always pass. */
   private static final double MIN_PASSED_SHARE = 0.07;
-
-  /** A Poisson log-likelihood ratio in nats, against local flows that stall like the uplink's. */
-  private static final double MIN_FORWARDING_EVIDENCE = 6;
 
   /**
    * The flows whose data crosses one or several links.
@@ -123,44 +113,6 @@ final class StoppedSwitches {
     }
     return linksByTier.values().stream().mapToInt(List::size).sum() >= MIN_LINK_COUNT
         && linksByTier.values().stream().allMatch(StoppedSwitches::areOtherLinksBlocked);
-  }
-
-  /**
-   * Returns whether the candidate is the only uplink of its lower switch with flows, and a stop of
-   * that switch is not ruled out. Such a link explains nearly all stalls on the downlinks, so that
-   * they cannot vote. A stop is an outage of all flows, including those between the downlinks.
-   */
-  static boolean mayBeStoppedBelow(Candidate candidate, LinkFault fault, Observation observation) {
-    if (!isSoleUplink(candidate.getLink(), observation)) {
-      return false;
-    }
-    int stopCount = lacksLocalStalls(candidate.getLink(), observation) ? 1 : MAX_STOP_COUNT;
-    // A switch can stop more often, so the local flows may also refute the link's fault.
-    return candidate.getEpisode().getForwardingEvidence()
-        < (fault.exceedsOutages(stopCount) ? -MIN_FORWARDING_EVIDENCE : MIN_FORWARDING_EVIDENCE);
-  }
-
-  /**
-   * Returns whether the local flows of the switch below {@code uplink} stall far less often than
-   * the uplink's in this window. That is no evidence at a rack switch, the only one to meter them.
-   */
-  private static boolean lacksLocalStalls(int uplink, Observation observation) {
-    Topology topology = observation.getTopology();
-    if (listEgressLinks(uplink, /* isDownward= */ true, topology)
-        .anyMatch(egressLink -> topology.isHostLink(egressLink >> 1))) {
-      return false;
-    }
-    LinkCounts counts = observation.counts();
-    LinkFlows flows = countDirectedFlows(2 * uplink, counts);
-    double expectedCount =
-        countLocalFlows(uplink, topology, link -> countDirectedFlows(link, counts).flowCount)
-            * flows.stalledCount
-            / Math.max(1, flows.flowCount);
-    double stalledCount =
-        countLocalFlows(uplink, topology, link -> countDirectedFlows(link, counts).stalledCount);
-    return (1 - FORWARDING_RATE_RATIO) * expectedCount
-            + stalledCount * FastLog.log(FORWARDING_RATE_RATIO)
-        >= MIN_FORWARDING_EVIDENCE;
   }
 
   /**

@@ -52,13 +52,13 @@ public final class Advisories {
         .filter(link -> link != Topology.NONE);
   }
 
-  /** Returns the switches of the confirmed advisories that recent windows have proposed. */
+  /** Returns the switches of the established advisories that recent windows have proposed. */
   public IntStream listFailingSwitches(Topology topology) {
     return entries.stream()
         .filter(
             advisory ->
                 advisory.proposedSubject.cause() == AdvisoryCause.SWITCH
-                    && advisory.isConfirmed()
+                    && advisory.isEstablished()
                     && advisory.wasProposedWithin(RECENT_WINDOW_COUNT))
         .mapToInt(advisory -> topology.findDevice(advisory.proposedSubject.device()))
         .filter(device -> device != Topology.NONE && !topology.isHost(device));
@@ -176,9 +176,9 @@ public final class Advisories {
 
   public static Advisories readFrom(BinaryReader reader, int version) {
     Advisories advisories = new Advisories();
-    advisories.entries.addAll(reader.readList(Advisory::readFrom));
+    advisories.entries.addAll(reader.readList(_ -> Advisory.readFrom(reader, version)));
     if (version > 1) {
-      advisories.endedEntries.addAll(reader.readList(Advisory::readFrom));
+      advisories.endedEntries.addAll(reader.readList(_ -> Advisory.readFrom(reader, version)));
     }
     return advisories;
   }

@@ -43,6 +43,10 @@ final class Advisory {
   String leadingLinkId;
 
   boolean isOpen;
+
+  /** Whether it was last raised as confirmed. It stays so until it ends or its subject changes. */
+  private boolean isConfirmed;
+
   private Recovery recovery;
   private long onsetMs;
 
@@ -59,7 +63,7 @@ final class Advisory {
     this(
         proposal.subject(),
         proposal.linkId(),
-        new Recovery(proposal.candidate().findBestHypothesis()),
+        new Recovery(proposal.hypothesis()),
         proposal.conclusion().onsetMs());
   }
 
@@ -87,7 +91,7 @@ final class Advisory {
   }
 
   /** Returns whether the advisory is open, or more than one window has proposed its subject. */
-  boolean isConfirmed() {
+  boolean isEstablished() {
     return isOpen || repeatCount >= MIN_PROPOSAL_COUNT;
   }
 
@@ -113,20 +117,26 @@ final class Advisory {
     boolean isLasting = durationMs >= MIN_DURATION_MS || proposedSubject.isSuspectedFault();
     boolean isDue =
         isOpen
-            ? isStable && !proposedSubject.equals(subject)
+            ? isStable
+                && (!proposedSubject.equals(subject) || (proposal.isConfirmed() && !isConfirmed))
             : (isStable || proposalCount >= MAX_PENDING_COUNT) && isLasting;
     List<AdvisoryChange> changes = new ArrayList<>();
     if (isDue && isOpen) {
       changes.add(
-          createSupersession(AdvisoryReason.RELOCALIZED, proposal.candidate().summarizeEvidence()));
+          createSupersession(
+              proposedSubject.equals(subject)
+                  ? AdvisoryReason.CONFIRMED
+                  : AdvisoryReason.RELOCALIZED,
+              proposal.candidate().summarizeEvidence()));
     }
     if (isDue || !isOpen) {
       subject = proposedSubject;
       leadingLinkId = proposal.linkId();
-      recovery = new Recovery(proposal.candidate().findBestHypothesis());
+      recovery = new Recovery(proposal.hypothesis());
     }
     if (isDue) {
       isOpen = true;
+      isConfirmed = proposal.isConfirmed();
       requiredRepeatCount *= REVISION_BACKOFF;
       changes.add(proposal.createChange());
     }
@@ -206,10 +216,11 @@ final class Advisory {
         .writeVarLong(requiredRepeatCount)
         .writeVarLong(proposalCount)
         .writeVarLong(unsupportedWindowCount)
-        .writeVarLong(idleWindowCount);
+        .writeVarLong(idleWindowCount)
+        .writeBoolean(isConfirmed);
   }
 
-  static Advisory readFrom(BinaryReader reader) {
+  static Advisory readFrom(BinaryReader reader, int version) {
     Advisory advisory =
         new Advisory(
             Subject.readFrom(reader),
@@ -223,6 +234,7 @@ final class Advisory {
     advisory.proposalCount = reader.readVarInt();
     advisory.unsupportedWindowCount = reader.readVarInt();
     advisory.idleWindowCount = reader.readVarInt();
+    advisory.isConfirmed = version > 2 && reader.readBoolean();
     return advisory;
   }
 }

@@ -20,8 +20,11 @@ record Proposal(
     String linkId,
     CandidateView candidate,
     Conclusion conclusion,
-    String summary) {
-  static Proposal create(CandidateView candidate, LocatedConclusion located, Topology topology) {
+    int hypothesis,
+    String summary,
+    boolean isConfirmed) {
+  static Proposal create(
+      CandidateView candidate, LocatedConclusion located, boolean isConfirmed, Topology topology) {
     Conclusion conclusion =
         located.conclusion().withPublishedSymptom(candidate.getLink(), topology);
     Conclusion.Kind kind = conclusion.kind();
@@ -58,14 +61,17 @@ record Proposal(
         topology.getLinkId(candidate.getLink()),
         candidate,
         conclusion,
-        "The records show " + conclusion.symptom().getDescription() + "; " + reason + ".");
+        conclusion.selectHypothesis(candidate, topology),
+        "The records show " + conclusion.symptom().getDescription() + "; " + reason + ".",
+        isConfirmed);
   }
 
   AdvisoryChange createChange() {
     AdvisoryChange change =
         AdvisoryChange.raise(subject.linkIds(), subject.cause(), conclusion.selectCounts(candidate))
             .withSymptom(conclusion.symptom(), conclusion.onsetMs())
-            .withSummary(summary);
+            .withSummary(summary)
+            .withConfirmation(isConfirmed);
     return subject.device().isEmpty() ? change : change.withDevice(subject.device());
   }
 }

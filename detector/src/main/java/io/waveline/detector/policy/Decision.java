@@ -3,12 +3,25 @@ package io.waveline.detector.policy;
 /**
  * The result of an {@link AlarmPolicy} for one link and window.
  *
- * @param reason what confirms the fault, or what else could cause its records, as a lowercase
- *     sentence for the operator
+ * @param reason the tests that the fault has passed, or those that it has not, as lowercase text
+ *     for the operator
  * @param state the argument of the link's next decision
  */
-public record Decision(boolean isAlarm, Signature signature, String reason, PolicyState state) {
-  public Decision withoutAlarm() {
-    return new Decision(false, signature, reason, state);
+public record Decision(Level level, Signature signature, String reason, PolicyState state) {
+  /** What is published about the link. */
+  public enum Level {
+    /** A {@code suspected_fault} advisory. */
+    SUSPECTED,
+    /** The same advisory, for an impairment that is lasting and confined to the link. */
+    CONFIRMED,
+    ALARM
+  }
+
+  public boolean isAlarm() {
+    return level == Level.ALARM;
+  }
+
+  public Decision withLevel(Level newLevel) {
+    return new Decision(newLevel, signature, reason, state);
   }
 }

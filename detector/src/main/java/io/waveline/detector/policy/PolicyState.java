@@ -2,51 +2,32 @@ package io.waveline.detector.policy;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.common.Windows;
 
 /**
- * What a policy remembers of a link's earlier wins.
+ * What a policy remembers of a link's earlier wins: the span of the flow starts that have shown the
+ * fault. The sample of a busy link covers less time than {@link Persistence} needs.
  *
- * @param firstWinMs the end of the episode's first window with a win
- * @param latestWinMs the end of the latest one, or of the skipped windows that follow it
- * @param winCount the consecutive wins up to that window
- * @param clearCount the latest consecutive wins in which no observation was missing
+ * @param firstMs the time by which the earliest flows had shown the fault, or 0
+ * @param latestMs the latest time from which on the flows showed it again, or 0
  */
-public record PolicyState(long firstWinMs, long latestWinMs, int winCount, int clearCount) {
-  public static final PolicyState INITIAL = new PolicyState(0, 0, 0, 0);
+public record PolicyState(long firstMs, long latestMs) {
+  public static final PolicyState INITIAL = new PolicyState(0, 0);
 
-  PolicyState addWin(FaultEvidence evidence) {
-    long endMs = evidence.windowEndMs();
-    if (latestWinMs <= evidence.episodeStartMs()) {
-      return new PolicyState(endMs, endMs, 1, 1);
-    }
-    return endMs - latestWinMs == Windows.LENGTH_MS
-        ? new PolicyState(firstWinMs, endMs, winCount + 1, clearCount + 1)
-        : new PolicyState(firstWinMs, endMs, 1, 1);
-  }
-
-  /** Returns the state if the latest win lacks an observation that the alarm needs. */
-  PolicyState addDoubt() {
-    return new PolicyState(firstWinMs, latestWinMs, winCount, 0);
-  }
-
-  /** Returns the state after a window that could have no win, and so ends no series of wins. */
-  public PolicyState skipWindow(long endMs) {
-    return endMs - latestWinMs == Windows.LENGTH_MS
-        ? new PolicyState(firstWinMs, endMs, winCount, clearCount)
-        : this;
-  }
+  private static final int FIRST_VERSION_WITH_SPAN = 13;
 
   public void writeTo(BinaryWriter writer) {
-    writer
-        .writeVarLong(firstWinMs)
-        .writeVarLong(latestWinMs)
-        .writeVarLong(winCount)
-        .writeVarLong(clearCount);
+    writer.writeVarLong(firstMs).writeVarLong(latestMs);
   }
 
-  public static PolicyState readFrom(BinaryReader reader) {
-    return new PolicyState(
-        reader.readVarLong(), reader.readVarLong(), reader.readVarInt(), reader.readVarInt());
+  /** {@code version} is that of the watchlist's section. */
+  public static PolicyState readFrom(BinaryReader reader, int version) {
+    PolicyState state = new PolicyState(reader.readVarLong(), reader.readVarLong());
+    if (version >= FIRST_VERSION_WITH_SPAN) {
+      return state;
+    }
+    // Earlier versions have the times and two counts of wins, which show no fresh flows.
+    reader.readVarInt();
+    reader.readVarInt();
+    return INITIAL;
   }
 }

@@ -1,22 +1,34 @@
 package io.waveline.detector.policy;
 
-/** A class of faults that the same events can imitate, and that therefore has one alarm rule. */
+/** The input that shows a fault, and for durations the kind of link and of impairment. */
 public enum Signature {
-  /** Port errors, a reduced port speed, missing sampled packets, or deficits without slow flows. */
-  SWITCH_COUNTS,
-  /** Slow flows that have fewer packets at a later switch. */
+  PORT_COUNTERS,
+  MISSING_TRAFFIC,
   PACKET_DEFICIT,
   /** SACK blocks in sampled headers. */
   SAMPLED_LOSS,
   /** A blackhole or flapping between switches. */
   CORE_BLOCKING,
-  CORE_BOTH_DIRECTIONS,
-  CORE_HEAVY_LOSS,
-  /** Mild loss, a delay or a ceiling in one direction between switches. */
-  CORE_ONE_DIRECTION,
-  HOST_BLACKHOLE,
-  HOST_FLAPPING,
+  CORE_LOSS,
+  /** A delay or a ceiling between switches. */
+  CORE_SLOWDOWN,
+  HOST_BLOCKING,
   HOST_LOSS,
-  /** A delay or a ceiling on a host link. */
-  HOST_SLOWDOWN
+  HOST_SLOWDOWN;
+
+  static Signature classifyEvidence(FaultEvidence evidence) {
+    return switch (evidence.source()) {
+      case PORT_COUNTERS -> PORT_COUNTERS;
+      case MISSING_TRAFFIC, SAMPLED_SHARE -> MISSING_TRAFFIC;
+      case PACKET_DEFICIT -> PACKET_DEFICIT;
+      case SAMPLED_HEADERS, SAMPLED_CABLES -> SAMPLED_LOSS;
+      case FLOW_DURATIONS ->
+          switch (evidence.symptom()) {
+            case BLACKHOLE, FLAPPING -> evidence.isHostLink() ? HOST_BLOCKING : CORE_BLOCKING;
+            case LOSS -> evidence.isHostLink() ? HOST_LOSS : CORE_LOSS;
+            case LATENCY, REDUCED_RATE, UNKNOWN ->
+                evidence.isHostLink() ? HOST_SLOWDOWN : CORE_SLOWDOWN;
+          };
+    };
+  }
 }

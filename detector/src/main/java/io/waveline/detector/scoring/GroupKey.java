@@ -51,6 +51,10 @@ public final class GroupKey {
     return (int) (key >>> PORT_SHIFT) & 0xffff;
   }
 
+  public static int getDscp(long key) {
+    return (int) (key >>> SERVICE_SHIFT) & 0x3f;
+  }
+
   /** Returns the result of {@link HostProfile#computeDistanceClass}. */
   public static int getDistanceClass(long key) {
     return ((int) (key >>> PATH_CLASS_SHIFT) & 0xffff) >>> HostProfile.SPEED_CLASS_BITS;

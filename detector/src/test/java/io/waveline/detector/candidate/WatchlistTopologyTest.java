@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Link {@code x} has an alarm. The watchlist is encoded and decoded after every change. */
 class WatchlistTopologyTest {
-  private static final int SECTION_VERSION = 12;
+  private static final int SECTION_VERSION = 13;
 
   /** Versions are separated by {@code >}. A letter that follows a name renames that switch. */
   @ParameterizedTest

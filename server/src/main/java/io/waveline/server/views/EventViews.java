@@ -112,7 +112,10 @@ public final class EventViews {
       case LINK_SET -> "the flow records cannot tell which link is at fault";
       case SWITCH -> requireNonNullElse(device, "the switch") + " itself may be at fault";
       case INCOMPLETE_WINDOW -> "no alarm can be raised while records are missing elsewhere";
-      case SUSPECTED_FAULT -> "a fault of the link is the most probable cause, but not confirmed";
+      case SUSPECTED_FAULT ->
+          advisory.raisesConfirmedAdvisory()
+              ? "the impairment is confirmed as lasting and confined to the link"
+              : "a fault of the link is the most probable cause, but not confirmed";
     };
   }
 

@@ -74,6 +74,45 @@ paths:
                   computed_digest: {type: string}
                   reason: {type: string}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/timings:
+    get:
+      summary: The stage times of the latest 720 windows, and of the 60 slowest of the day before them.
+      parameters:
+        - {name: from_ms, in: query, description: The earliest start_ms., schema: {type: integer}}
+        - {name: to_ms, in: query, description: Windows start before this time., schema: {type: integer}}
+        - {name: slowest, in: query, description: Orders by descending delay instead of by start., schema: {type: boolean, default: false}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, default: 1000}}
+      responses:
+        "200":
+          description: One line for each window.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [start_ms, attempt, localizer_id, watermark_time_ms, delay_ms, step_ms, owner_work_ms, stages]
+                properties:
+                  start_ms: {type: integer}
+                  attempt: {type: integer}
+                  localizer_id: {type: integer}
+                  watermark_time_ms: {type: integer, description: The localizer's Unix time at which the first stage began.}
+                  delay_ms: {type: integer, description: The sum of the stages.}
+                  step_ms: {type: integer, description: The time in which no other window's step could run; 0 for a window without analysis.}
+                  owner_work_ms: {type: integer, description: The time that the busiest owner's cores needed for the records; 0 if unknown.}
+                  busiest_owner_id: {type: integer}
+                  stages:
+                    type: array
+                    description: Consecutive. Later releases may add, rename or omit stages.
+                    items:
+                      type: object
+                      required: [name, duration_ms]
+                      properties:
+                        name: {type: string}
+                        duration_ms: {type: integer}
+                        waited_for: {type: string}
+                        half_done_ms: {type: integer}
+                        ninety_percent_done_ms: {type: integer}
+                        byte_count: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/alarms:
     get:
       summary: The alarm feed, in order of offset.
@@ -683,6 +722,16 @@ components:
               routing_watermark_ms: {type: integer}
               first_window_start_ms: {type: integer}
               last_window: {$ref: "#/components/schemas/Window"}
+              headroom:
+                type: object
+                description: Means over up to 12 of the latest analyzed windows. Absent if none has stage times.
+                required: [ratio, step_ms, owner_work_ms, delay_ms, window_count]
+                properties:
+                  ratio: {type: number, description: The share of 5 s that the larger of step_ms and owner_work_ms leaves. It is negative if the cluster falls behind.}
+                  step_ms: {type: integer}
+                  owner_work_ms: {type: integer}
+                  delay_ms: {type: integer}
+                  window_count: {type: integer}
               last_skip:
                 type: object
                 description: The latest span of skipped windows. A span of under a minute is listed for about an hour.
@@ -870,7 +919,8 @@ components:
         id: {type: string}
         links: {type: array, items: {type: string}}
         cause: {enum: [host_or_link, link_set, switch, incomplete_window, suspected_fault]}
-        reason: {enum: [recovered, alarmed, drained, relocalized, inconclusive]}
+        confirmed: {type: boolean, description: "True in a raised event if the impairment is lasting and confined to the links, and otherwise absent."}
+        reason: {enum: [recovered, alarmed, confirmed, drained, relocalized, inconclusive]}
         device: {type: string, description: The host or switch that may be at fault.}
         summary: {type: string}
     Verdict:

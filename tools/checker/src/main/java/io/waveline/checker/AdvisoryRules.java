@@ -12,7 +12,7 @@ final class AdvisoryRules {
   private static final Set<String> CAUSES =
       Set.of("host_or_link", "link_set", "switch", "incomplete_window", "suspected_fault");
   private static final Set<String> REASONS =
-      Set.of("recovered", "alarmed", "drained", "relocalized", "inconclusive");
+      Set.of("recovered", "alarmed", "confirmed", "drained", "relocalized", "inconclusive");
 
   private AdvisoryRules() {}
 

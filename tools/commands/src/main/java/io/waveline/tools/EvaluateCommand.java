@@ -4,6 +4,8 @@ import io.waveline.cli.ProgressDisplay;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Yaml;
 import io.waveline.detector.policy.AlarmPolicy;
+import io.waveline.detector.policy.Criterion;
+import io.waveline.evaluation.AblatedPolicy;
 import io.waveline.evaluation.ErrorKind;
 import io.waveline.evaluation.Evaluation;
 import io.waveline.evaluation.PolicyReplay;
@@ -130,12 +132,30 @@ final class EvaluateCommand implements Callable<Integer> {
       paramLabel = "KIND",
       split = ",",
       description =
-          "In place of --seeds, repeats the runs that had such an error in --against: miss, no_alarm, slow, false_alarm, life_cycle, coverage.")
+          "In place of --seeds, repeats the runs that had such an error in --against: miss, no_alarm, unconfirmed, slow, false_alarm, life_cycle, coverage.")
   private List<ErrorKind> errorKinds = new ArrayList<>();
+
+  @Option(
+      names = "--drop-test",
+      paramLabel = "TEST",
+      split = ",",
+      description =
+          "Raises alarms without these tests: contrast, blindness, no_queue, persistence.")
+  private List<Criterion> droppedCriteria = new ArrayList<>();
+
+  @Option(
+      names = "--no-causes",
+      description =
+          "Lets every anomaly win the attribution, so that all kinds of event are unknown to the detector.")
+  private boolean skipsCauses;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     boolean usesStoredRuns = isMerge || isReplay;
+    if ((skipsCauses && usesStoredRuns) || (isMerge && !droppedCriteria.isEmpty())) {
+      throw new InvalidInputException(
+          "--no-causes needs new runs, and --drop-test needs new runs or --replay");
+    }
     if (isCheck && (usesStoredRuns || recordsEvidence)) {
       throw new InvalidInputException(
           "--check cannot be combined with --merge, --record or --replay");
@@ -165,10 +185,14 @@ final class EvaluateCommand implements Callable<Integer> {
     return isCheck ? checkRuns(specs, runs) : 0;
   }
 
+  private AlarmPolicy createPolicy() {
+    return new AblatedPolicy(droppedCriteria, !skipsCauses);
+  }
+
   private List<RunResult> readStoredRuns() throws IOException {
     List<Path> directories = selectors.stream().map(Path::of).toList();
     return isReplay
-        ? new PolicyReplay(AlarmPolicy.DEFAULT).replayDirectories(directories)
+        ? new PolicyReplay(createPolicy()).replayDirectories(directories)
         : Evaluation.mergeResults(directories);
   }
 
@@ -211,7 +235,8 @@ final class EvaluateCommand implements Callable<Integer> {
             overrides,
             settingsFile == null
                 ? AnalysisSettings.DEFAULT
-                : Yaml.readFile(settingsFile, AnalysisSettings.class));
+                : Yaml.readFile(settingsFile, AnalysisSettings.class),
+            createPolicy());
     try (ProgressDisplay progress = new ProgressDisplay("evaluate")) {
       return new Evaluation(options, outputDirectory).runCases(specs, earlierRuns, progress);
     }

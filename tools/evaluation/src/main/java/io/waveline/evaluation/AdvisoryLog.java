@@ -40,6 +40,15 @@ final class AdvisoryLog {
         .orElse(null);
   }
 
+  /** Returns the delay of the first confirmed advisory of exactly the fault's link. */
+  @Nullable Double getConfirmedSeconds(PlacedEvent fault) {
+    return findEvents(fault)
+        .filter(event -> event.raisesConfirmedAdvisory() && event.links().size() == 1)
+        .findFirst()
+        .map(event -> getDelaySeconds(event, fault))
+        .orElse(null);
+  }
+
   /** Returns the fault's first advisory of any other cause, an acceptable one if there is any. */
   RunResult.@Nullable FaultAdvisory findAdvisory(PlacedEvent fault) {
     return findEvents(fault)
@@ -70,6 +79,7 @@ final class AdvisoryLog {
             new RunResult.EventAdvisory(
                 event.links(),
                 event.cause(),
+                event.raisesConfirmedAdvisory(),
                 truth.getRunSeconds(timeMs),
                 attribution.findCauses(links, timeMs).stream()
                     .map(attribution::describeEvent)

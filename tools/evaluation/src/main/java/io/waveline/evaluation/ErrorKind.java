@@ -9,6 +9,8 @@ public enum ErrorKind {
   MISS,
   /** A fault was named only by a {@code suspected_fault} advisory. */
   NO_ALARM,
+  /** The same, and that advisory was not confirmed. */
+  UNCONFIRMED,
   SLOW,
   FALSE_ALARM,
   LIFE_CYCLE,
@@ -19,6 +21,7 @@ public enum ErrorKind {
     return switch (this) {
       case MISS -> run.faults().stream().anyMatch(Fault::isMissed);
       case NO_ALARM -> run.faults().stream().anyMatch(Fault::isAlarmMissing);
+      case UNCONFIRMED -> run.faults().stream().anyMatch(Fault::isUnconfirmed);
       case SLOW -> run.faults().stream().anyMatch(Fault::isSlow);
       case FALSE_ALARM -> !run.falseAlarms().isEmpty();
       case LIFE_CYCLE ->

@@ -1,5 +1,6 @@
 package io.waveline.evaluation;
 
+import io.waveline.detector.attribution.causes.Cause;
 import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.detector.policy.Decision;
 import io.waveline.detector.policy.FaultEvidence;
@@ -13,25 +14,34 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An alarm policy that raises no alarm, and keeps the evidence of every win. An alarm would change
- * the link's sample, and with it the evidence that a stricter policy needs.
+ * An alarm policy that raises no alarm and confirms no advisory, and keeps the evidence of every
+ * win. An alarm would change the link's sample, and with it the evidence that a stricter policy
+ * needs.
  */
 final class EvidenceRecorder implements AlarmPolicy {
+  private final AlarmPolicy policy;
   private final Simulation simulation;
   private final GroundTruth truth;
   private final EventAttribution attribution;
   private final Map<String, List<FaultEvidence>> evidenceByLink = new TreeMap<>();
 
-  EvidenceRecorder(Simulation simulation, GroundTruth truth, EventAttribution attribution) {
+  EvidenceRecorder(
+      AlarmPolicy policy, Simulation simulation, GroundTruth truth, EventAttribution attribution) {
+    this.policy = policy;
     this.simulation = simulation;
     this.truth = truth;
     this.attribution = attribution;
   }
 
   @Override
+  public boolean isRival(Cause cause) {
+    return policy.isRival(cause);
+  }
+
+  @Override
   public synchronized Decision decide(FaultEvidence evidence, PolicyState state) {
     evidenceByLink.computeIfAbsent(evidence.linkId(), _ -> new ArrayList<>()).add(evidence);
-    return AlarmPolicy.DEFAULT.decide(evidence, state).withoutAlarm();
+    return policy.decide(evidence, state).withLevel(Decision.Level.SUSPECTED);
   }
 
   /** Returns the evidence of the run that {@code result} describes, by link and then by time. */

@@ -116,6 +116,7 @@ public record RunResult(
    * @param signature of that alarm, if it is from a {@link PolicyReplay}
    * @param suspectedFaultS as {@code alarmS}, for a {@code suspected_fault} advisory within the
    *     deadline
+   * @param confirmedS the same for a confirmed advisory of exactly the link
    * @param isSuspected whether a verdict listed the link as a suspect within the deadline
    * @param advisory of any other cause
    * @param advisoryCauses of all advisories that contained the link within the deadline
@@ -131,6 +132,7 @@ public record RunResult(
       @JsonProperty("named_s") @Nullable Double alarmS,
       @Nullable String signature,
       @Nullable Double suspectedFaultS,
+      @Nullable Double confirmedS,
       @Nullable Double oracleS,
       FaultClass informedClass,
       @Nullable Double informedOracleS,
@@ -151,6 +153,7 @@ public record RunResult(
           alarmS,
           signature,
           suspectedFaultS,
+          confirmedS,
           informedOracleS,
           informedClass,
           informedOracleS,
@@ -172,6 +175,7 @@ public record RunResult(
           newAlarmS,
           newSignature,
           suspectedFaultS,
+          confirmedS,
           oracleS,
           informedClass,
           informedOracleS,
@@ -184,6 +188,21 @@ public record RunResult(
     /** Returns whether an alarm was raised within the deadline. */
     public boolean hasAlarm() {
       return alarmS != null && alarmS <= DEADLINE_S;
+    }
+
+    /** Returns the delay of the first timely alarm or confirmed advisory. */
+    @JsonIgnore
+    public @Nullable Double getPagingS() {
+      return Stream.of(hasAlarm() ? alarmS : null, confirmedS)
+          .filter(Objects::nonNull)
+          .min(Double::compare)
+          .orElse(null);
+    }
+
+    /** Returns whether the fault was named, but got neither an alarm nor a confirmed advisory. */
+    @JsonIgnore
+    public boolean isUnconfirmed() {
+      return isAlarmMissing() && confirmedS == null;
     }
 
     /** Returns whether the fault had no alarm in time, but an advisory that replaces one. */
@@ -260,7 +279,11 @@ public record RunResult(
 
   /** An advisory without a fault; {@code nearbyEvents} is as in {@link FalseAlarm}. */
   public record EventAdvisory(
-      List<String> links, AdvisoryCause cause, double timeS, List<String> nearbyEvents) {}
+      List<String> links,
+      AdvisoryCause cause,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isConfirmed,
+      double timeS,
+      List<String> nearbyEvents) {}
 
   /**
    * An alarm without a fault.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.common.Json;
 import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.evaluation.RunResult.Fault;
 import io.waveline.evaluation.RunResult.FaultClass;
 import io.waveline.evaluation.report.Report;
@@ -53,7 +54,13 @@ class EvaluationTest {
 
     List<Fault> faults = runs.stream().flatMap(run -> run.faults().stream()).toList();
     assertThat(faults).hasSize(6).allMatch(fault -> fault.faultClass() == FaultClass.CLEAR);
-    assertThat(faults).allSatisfy(fault -> assertThat(fault.alarmS()).isLessThanOrEqualTo(25));
+    assertThat(faults).allSatisfy(fault -> assertThat(fault.getNamingS()).isLessThanOrEqualTo(25));
+    // Blocking must last for 30 s, and the stalled flows are exported later.
+    assertThat(faults)
+        .allSatisfy(
+            fault ->
+                assertThat(fault.isOnHostLink() ? fault.confirmedS() : fault.alarmS())
+                    .isLessThanOrEqualTo(fault.isOnHostLink() ? 25 + 30 : 25));
     assertNoFalseAlarm(runs);
     assertThat(runs.getFirst().baselines())
         .as("Flock names a blackholed busy host at some threshold")
@@ -246,7 +253,14 @@ class EvaluationTest {
             "test", "test", (yaml.startsWith("fabric:") ? yaml : FABRIC + yaml).getBytes(UTF_8));
     return new Evaluation(
             new Evaluation.Options(
-                2, 1, true, hasBaselines, false, Map.of(), AnalysisSettings.DEFAULT),
+                2,
+                1,
+                true,
+                hasBaselines,
+                false,
+                Map.of(),
+                AnalysisSettings.DEFAULT,
+                AlarmPolicy.DEFAULT),
             directory)
         .runCases(
             IntStream.rangeClosed(1, seedCount)

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.within;
 import io.waveline.common.InvalidInputException;
 import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.detector.policy.Decision;
+import io.waveline.detector.policy.Decision.Level;
+import io.waveline.detector.policy.PolicyState;
 import io.waveline.detector.policy.Signature;
 import io.waveline.evaluation.RunResult.Fault;
 import io.waveline.window.AnalysisSettings;
@@ -73,9 +75,10 @@ class PolicyReplayTest {
   /** Returns a policy that raises each alarm {@code delayMs} after the fault's first win. */
   private static AlarmPolicy createDelayingPolicy(long delayMs) {
     return (evidence, state) -> {
-      Decision decision = AlarmPolicy.DEFAULT.decide(evidence, state);
-      boolean isDue = evidence.windowEndMs() >= decision.state().firstWinMs() + delayMs;
-      return new Decision(isDue, decision.signature(), decision.reason(), decision.state());
+      long firstWinMs =
+          state.equals(PolicyState.INITIAL) ? evidence.windowEndMs() : state.firstMs();
+      Level level = evidence.windowEndMs() >= firstWinMs + delayMs ? Level.ALARM : Level.SUSPECTED;
+      return new Decision(level, Signature.CORE_LOSS, "", new PolicyState(firstWinMs, firstWinMs));
     };
   }
 
@@ -102,7 +105,8 @@ class PolicyReplayTest {
                     new EvidenceLine(
                         "", "L1", "host", timeS, null, List.of(), null, first.evidence()))
             .toList();
-    AlarmPolicy eagerPolicy = (_, state) -> new Decision(true, Signature.SWITCH_COUNTS, "", state);
+    AlarmPolicy eagerPolicy =
+        (_, state) -> new Decision(Level.ALARM, Signature.PORT_COUNTERS, "", state);
 
     RunResult result = new PolicyReplay(eagerPolicy).replayRun(recorded, lines);
 
@@ -131,7 +135,14 @@ class PolicyReplayTest {
       throws Exception {
     return new Evaluation(
             new Evaluation.Options(
-                1, 1, false, false, recordsEvidence, Map.of(), AnalysisSettings.DEFAULT),
+                1,
+                1,
+                false,
+                false,
+                recordsEvidence,
+                Map.of(),
+                AnalysisSettings.DEFAULT,
+                AlarmPolicy.DEFAULT),
             directory.resolve(outputName))
         .runCases(
             List.of(new RunSpec(new Case("test", "test", yaml.getBytes(UTF_8)), 1)),

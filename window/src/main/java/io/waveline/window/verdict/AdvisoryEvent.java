@@ -15,6 +15,7 @@ public record AdvisoryEvent(
     @Nullable AdvisoryReason reason,
     List<String> links,
     AdvisoryCause cause,
+    @Nullable Boolean confirmed,
     AlarmEvent.Window window,
     double coverage,
     Evidence evidence,
@@ -35,6 +36,7 @@ public record AdvisoryEvent(
         reason,
         links,
         cause,
+        confirmed,
         window,
         coverage,
         evidence,
@@ -44,5 +46,10 @@ public record AdvisoryEvent(
         summary,
         newOffset,
         newPublishedMs);
+  }
+
+  /** Returns whether this event raises an advisory that is worth a page. */
+  public boolean raisesConfirmedAdvisory() {
+    return Boolean.TRUE.equals(confirmed);
   }
 }

@@ -49,6 +49,7 @@ public final class AdvisoryFeed {
                 change.reason(),
                 change.links(),
                 change.cause(),
+                change.confirmed(),
                 new AlarmEvent.Window(window.startMs(), window.endMs()),
                 window.coverage(),
                 change.evidence(),

@@ -9,6 +9,9 @@ public enum AdvisoryReason {
   /** An alarm now names one of the links. */
   @JsonProperty("alarmed")
   ALARMED,
+  /** It is raised again as a confirmed advisory. */
+  @JsonProperty("confirmed")
+  CONFIRMED,
   /** The links no longer carry traffic, or have left the inventory. */
   @JsonProperty("drained")
   DRAINED,

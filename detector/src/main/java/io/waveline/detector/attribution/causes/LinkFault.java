@@ -12,9 +12,7 @@ import io.waveline.detector.attribution.model.FlowSelection;
 import io.waveline.detector.attribution.model.Impairment;
 import io.waveline.detector.attribution.model.Mechanism;
 import io.waveline.detector.attribution.sample.LinkFlow;
-import io.waveline.detector.attribution.sample.SingleOutage;
 import io.waveline.window.verdict.Symptom;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -32,9 +30,6 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
 
   private static final double ONSET_EVIDENCE = 20;
 
-  /** Outages that are further apart can be separate events, such as the steps of an upgrade. */
-  private static final long MAX_OUTAGE_INTERVAL_MS = 30_000;
-
   public static LinkFault fitFlows(FlowSelection flows) {
     Fit path = PathImpairments.fitFlows(flows);
     Outage outage = Outage.fitFlows(flows);
@@ -50,17 +45,8 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
         && fit.impairment().getValue(DELAY_MS) >= PathImpairments.MIN_NOTABLE_DELAY_MS;
   }
 
-  public boolean hasDistinctTimeouts() {
-    return PathImpairments.hasDistinctTimeouts(fit.impairment());
-  }
-
   public boolean hasTimeoutsInMostFlows() {
     return PathImpairments.exceedsQueueTimeouts(fit.impairment());
-  }
-
-  /** Returns the evidence for a host that multiplies all durations, against a healthy link. */
-  public double computeFactorEvidence() {
-    return ScaledDurations.computeFactorEvidence(flows);
   }
 
   public boolean blocksFlows() {
@@ -153,40 +139,6 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
       }
     }
     return OptionalLong.empty();
-  }
-
-  /**
-   * Returns the latest time from which on the flows that began show the fault, together with the
-   * unanswered flows of any time. It is 0 if they never do.
-   */
-  public long findLatestStartMs() {
-    double sum = flows.filterFlows(flow -> flow.hasTrait(LinkFlow.UNANSWERED)).sumLogRatios(fit);
-    if (sum >= ONSET_EVIDENCE) {
-      return Long.MAX_VALUE;
-    }
-    for (int position = flows.indexes().length - 1; position >= 0; position--) {
-      int index = flows.indexes()[position];
-      LinkFlow flow = flows.model().getFlows().get(index);
-      sum = Math.max(0, sum + (flow.hasTrait(LinkFlow.UNANSWERED) ? 0 : fit.logRatios()[index]));
-      if (sum >= ONSET_EVIDENCE) {
-        return flow.startMs();
-      }
-    }
-    return 0;
-  }
-
-  /**
-   * Returns whether the fault's latest flows also show it outside their {@code outageCount} longest
-   * {@link SingleOutage}s.
-   */
-  public boolean exceedsOutages(int outageCount) {
-    long fromMs = flows.findLatestImpairmentMs(fit) - MAX_OUTAGE_INTERVAL_MS;
-    FlowSelection latest = flows.filterFlows(flow -> flow.getExposureMs() >= fromMs);
-    List<SingleOutage> outages = SingleOutage.listLongest(latest.listFlows(), outageCount);
-    return latest
-            .filterFlows(flow -> outages.stream().noneMatch(outage -> outage.explainsFlow(flow)))
-            .sumLogRatios(fit)
-        >= ONSET_EVIDENCE;
   }
 
   /** Returns the service port with most evidence for the fault. There must be a flow. */

@@ -138,22 +138,6 @@ public final class QueueDepths {
             <= MAX_ERROR_FACTOR * weightedMegabytes / shallowWeight;
   }
 
-  /** Returns the weight of the queues of all links but {@code link}; a full link has up to 1. */
-  public double sumOtherWeights(int link) {
-    return sumOtherWeights(link, _ -> true);
-  }
-
-  /** Returns the part of that weight whose delay a fit could give as {@code delayMs}. */
-  public double sumSimilarWeights(int link, double delayMs, double speedGbps) {
-    double resolution = computeMegabytes(DELAY_RESOLUTION_MS, speedGbps);
-    double megabytes = computeMegabytes(delayMs, speedGbps);
-    return sumOtherWeights(
-        link,
-        queue ->
-            Math.max(megabytes, queue.megabytes) + resolution
-                <= DISTINCT_FACTOR * (Math.min(megabytes, queue.megabytes) + resolution));
-  }
-
   private double sumOtherWeights(int link, Predicate<Queue> isIncluded) {
     return queuesByLink.entrySet().stream()
         .filter(entry -> entry.getKey() != link && isIncluded.test(entry.getValue()))

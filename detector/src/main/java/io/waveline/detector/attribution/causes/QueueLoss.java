@@ -32,12 +32,6 @@ public final class QueueLoss {
 
   private static final double DECISIVE_EVIDENCE = 9;
 
-  /** One timeout in each phase of a connection fits loss of a fifth within this many nats. */
-  private static final double FIXED_WAIT_MARGIN = 20;
-
-  /** The few round trips of a small flow then take as long as the shortest distinct timeout. */
-  private static final double MIN_LONG_DELAY_MS = PathImpairments.MIN_DISTINCT_TIMEOUT_MS / 4;
-
   /** Under mild loss only a flow's first and last packets cause timeouts, whatever its size. */
   private static final Mechanism MAX_LOSS =
       PathImpairments.QUEUE
@@ -52,31 +46,6 @@ public final class QueueLoss {
           .withRange(Parameter.VARYING_CEILING, 0, 0)
           .withRange(Parameter.RACK_ROUND_TRIP, 1, 1)
           .withRange(Parameter.VARYING_DELAY, 0, 0);
-
-  /** A delay that can pass for a timeout, and the queues that give it to every flow. */
-  private static final Mechanism LONG_DELAY =
-      PathImpairments.ANY_DIRECTION
-          .withRange(Parameter.DELAY_MS, MIN_LONG_DELAY_MS, Double.MAX_VALUE)
-          .withOptional(Parameter.HANDSHAKE_ROUNDS)
-          .withOptional(Parameter.VARYING_DELAY)
-          .withOptional(Parameter.MS_PER_MEGABYTE);
-
-  private static final Mechanism STANDING_QUEUE =
-      PathImpairments.QUEUE
-          .withRange(Parameter.DELAY_MS, MIN_LONG_DELAY_MS, Double.MAX_VALUE)
-          .withRange(TIMEOUT_RATE, 0, HEAVY_TIMEOUT_RATE)
-          .withRange(Parameter.SHARE, 1, 1);
-
-  /** A fixed wait, such as an idle timeout, looks like exactly one retransmission timeout. */
-  private static final Mechanism FIXED_WAIT =
-      LinkFault.addModelError(
-          PathImpairments.ANY_DIRECTION
-              .withRequired(Parameter.SINGLE_TIMEOUT)
-              .withRequired(Parameter.TIMEOUT_MS)
-              .withRequired(TIMEOUT_RATE)
-              .withRequired(TIMEOUT_GROWTH)
-              .withOptional(Parameter.MS_PER_MEGABYTE)
-              .withOptional(Parameter.SHARE));
 
   private QueueLoss() {}
 
@@ -104,26 +73,6 @@ public final class QueueLoss {
     return (impairment.getValue(TIMEOUT_RATE) > HEAVY_TIMEOUT_RATE || hasGrowingTimeouts)
         ? computeEvidence(fault, MAX_LOSS.withRange(TIMEOUT_RATE, 0, HEAVY_TIMEOUT_RATE))
         : 0;
-  }
-
-  /**
-   * Returns the evidence in nats for repeated timeouts in most flows: against one fixed wait if
-   * that clearly fits better, and otherwise against a standing queue with as long a delay. It is 0
-   * if the fault has fewer timeouts.
-   */
-  public static double computeBackoffEvidence(LinkFault fault) {
-    if (!fault.hasTimeoutsInMostFlows()) {
-      return 0;
-    }
-    FlowSelection flows = fault.flows();
-    Fit fit = fault.fit();
-    Mechanism queue =
-        STANDING_QUEUE.withRange(ARBITRARY_SHARE, 0, fit.impairment().getValue(ARBITRARY_SHARE));
-    Fit wait = flows.refineFit(FIXED_WAIT, fit, TIMEOUT_RATE, TIMEOUT_GROWTH);
-    double waitEvidence = flows.compareLikelihoods(fit, wait);
-    return waitEvidence < -FIXED_WAIT_MARGIN
-        ? waitEvidence
-        : flows.compareLikelihoods(fit, flows.refineFit(queue, flows.fitMechanism(LONG_DELAY)));
   }
 
   private static FlowSelection selectSlowDirection(LinkFault fault) {

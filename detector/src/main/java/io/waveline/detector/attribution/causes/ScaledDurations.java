@@ -87,11 +87,6 @@ final class ScaledDurations {
         .filter(scaled -> followsDistance || explainsFault(scaled, fault));
   }
 
-  /** Returns the evidence for one factor on all of {@code flows}, against a healthy link. */
-  static double computeFactorEvidence(FlowSelection flows) {
-    return flows.fitMechanisms(FACTOR_RANGES).computeLogPosterior();
-  }
-
   private static boolean hasSlowTail(LinkFault fault) {
     Impairment impairment = fault.fit().impairment();
     double maxDelayMs = MAX_ROUND_COUNT * impairment.getValue(Parameter.DELAY_MS);

@@ -92,11 +92,6 @@ public final class HealthyDuration {
             >= Math.max(MIN_IDLE_MS, MIN_IDLE_MS_PER_PACKET * flow.dataPackets());
   }
 
-  /** Returns the duration from which a flow is a mild outlier. */
-  public float findMildOutlierMs() {
-    return findDurationMs((float) Severity.getTailProbability(1));
-  }
-
   /** Returns the duration from which a flow is in the slow tail, which is sampled more densely. */
   public float findTailMs() {
     return findDurationMs(TAIL_SHARE);

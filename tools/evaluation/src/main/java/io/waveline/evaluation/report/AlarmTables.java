@@ -42,7 +42,9 @@ final class AlarmTables {
             "p95 s",
             "with an alarm",
             "their p50 s",
-            "their p95 s");
+            "their p95 s",
+            "with an alarm or confirmed",
+            "their p50 s");
     runs.stream()
         .flatMap(run -> run.faults().stream())
         .filter(filter)
@@ -57,7 +59,12 @@ final class AlarmTables {
                   Report.formatQuantile(faults, Fault::getNamingS, 0.95),
                   Table.formatShare(faults, Fault::hasAlarm),
                   Report.formatQuantile(alarmed, Fault::alarmS, 0.5),
-                  Report.formatQuantile(alarmed, Fault::alarmS, 0.95));
+                  Report.formatQuantile(alarmed, Fault::alarmS, 0.95),
+                  Table.formatShare(faults, fault -> fault.getPagingS() != null),
+                  Report.formatQuantile(
+                      faults.stream().filter(fault -> fault.getPagingS() != null).toList(),
+                      Fault::getPagingS,
+                      0.5));
             });
     return table;
   }

@@ -125,6 +125,11 @@ final class EventTables {
       return table;
     }
     addPrecisionRow(table, "alarm", Fault::hasAlarm, EventTables::listFalseAlarmKinds);
+    addPrecisionRow(
+        table,
+        "confirmed advisory",
+        fault -> fault.confirmedS() != null,
+        run -> listAdvisedKinds(run, EventAdvisory::isConfirmed));
     for (AdvisoryCause cause : AdvisoryCause.values()) {
       addPrecisionRow(
           table,

@@ -22,7 +22,7 @@ class AlarmTablesTest {
            "faults": [
              {%1$s, "tier": "rack", "named_s": 40, "suspected_fault_s": 15, %2$s},
              {%1$s, "tier": "host", "suspected_fault_s": 20, %2$s},
-             {%1$s, "tier": "host", "named_s": 125, "suspected_fault_s": 30, %2$s},
+             {%1$s, "tier": "host", "named_s": 125, "suspected_fault_s": 30, "confirmed_s": 45, %2$s},
              {%1$s, "tier": "host"}]}
           """
               .formatted(
@@ -43,14 +43,26 @@ class AlarmTablesTest {
                 "15.0",
                 "1/1 (100.0%)",
                 "40.0",
+                "40.0",
+                "1/1 (100.0%)",
                 "40.0"),
-            List.of("clear, on a host link", "2/3 (66.7%)", "30.0", "never", "0/3 (0.0%)", "", ""));
+            List.of(
+                "clear, on a host link",
+                "2/3 (66.7%)",
+                "30.0",
+                "never",
+                "0/3 (0.0%)",
+                "",
+                "",
+                "1/3 (33.3%)",
+                "45.0"));
   }
 
   @Test
   void faultWithOnlyASuspectedFaultAdvisoryIsAMissingAlarmAndNoMiss() {
     assertThat(RUN.faults()).map(Fault::isAlarmMissing).containsExactly(false, true, true, false);
     assertThat(RUN.faults()).map(Fault::isMissed).containsExactly(false, false, false, true);
+    assertThat(RUN.faults()).map(Fault::isUnconfirmed).containsExactly(false, true, false, false);
     assertThat(ErrorKind.NO_ALARM.occursIn(RUN)).isTrue();
   }
 

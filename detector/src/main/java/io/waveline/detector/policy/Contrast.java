@@ -1,0 +1,96 @@
+package io.waveline.detector.policy;
+
+import io.waveline.detector.policy.FaultEvidence.ControlGroup;
+import io.waveline.detector.policy.FaultEvidence.End;
+import io.waveline.detector.policy.FaultEvidence.Source;
+import io.waveline.detector.policy.Outcome.Status;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Tests that the impairment is confined to the link. A cause in a device impairs the device's other
+ * links too, and a cause in the traffic or in a whole tier impairs the parallel links. So both ends
+ * need a control that is shown to be healthy, and not merely without a sign of a fault.
+ */
+final class Contrast {
+  /** In nats, for healthy controls against controls with half of the link's impairment. */
+  private static final double MIN_EVIDENCE = 5;
+
+  /** Two neighboring cables can fail together. More are a part of their switch. */
+  private static final int MAX_IMPAIRED_COUNT = 1;
+
+  private Contrast() {}
+
+  static Outcome testEvidence(FaultEvidence evidence) {
+    List<End> ends = evidence.controls().ends();
+    List<Outcome> outcomes = new ArrayList<>();
+    ends.forEach(end -> outcomes.add(testEnd(end, evidence.source())));
+    ControlGroup parallel = evidence.controls().parallelLinks();
+    // Another cable carries the same traffic too, and is the closer control.
+    if (evidence.source() == Source.FLOW_DURATIONS
+        && ends.stream().noneMatch(End::hasHealthyCable)
+        && parallel.impairedCount() > 0
+        && !isHealthy(parallel)) {
+      return Outcome.fail(
+          "%d of %d parallel links are impaired too",
+          parallel.impairedCount(), parallel.linkCount());
+    }
+    if (outcomes.stream().allMatch(outcome -> outcome.status() == Status.PASSED)) {
+      return Outcome.pass(
+          "%s", outcomes.stream().map(Outcome::detail).collect(Collectors.joining(" and ")));
+    }
+    return outcomes.stream().max(Comparator.comparing(Outcome::status)).orElseThrow();
+  }
+
+  private static Outcome testEnd(End end, Source source) {
+    if (end.hasHealthyCable()) {
+      return Outcome.pass("another cable at %s is healthy", end.device());
+    }
+    ControlGroup peers = end.peerLinks();
+    ControlGroup others = end.otherLinks();
+    if (peers.impairedCount() > MAX_IMPAIRED_COUNT) {
+      return describeGroup(Status.FAILED, peers, end);
+    }
+    // An impaired peer shares its flows with the links to the other tier, and so accounts for them.
+    if (peers.impairedCount() == 0
+        && others.impairedCount() > MAX_IMPAIRED_COUNT
+        && others.evidence() < 0) {
+      return describeGroup(Status.FAILED, others, end);
+    }
+    // The switches' counts locate a fault only if the flows of the other paths lack it.
+    if (source != Source.FLOW_DURATIONS
+        ? peers.linkCount() > peers.impairedCount()
+        : isHealthy(peers)) {
+      return describeGroup(Status.PASSED, peers, end);
+    }
+    if (isHealthy(others) && others.impairedCount() <= MAX_IMPAIRED_COUNT) {
+      return describeGroup(Status.PASSED, others, end);
+    }
+    if (end.localEvidence() >= MIN_EVIDENCE) {
+      return Outcome.pass("%s forwards the flows between its downlinks", end.device());
+    }
+    if (peers.impairedCount() > 0 || others.impairedCount() > MAX_IMPAIRED_COUNT) {
+      return describeGroup(Status.FAILED, peers.impairedCount() > 0 ? peers : others, end);
+    }
+    return end.localEvidence() <= -MIN_EVIDENCE
+        ? Outcome.fail("%s does not forward the flows between its downlinks either", end.device())
+        : Outcome.leaveAmbiguous("no other link shows that %s is healthy", end.device());
+  }
+
+  private static boolean isHealthy(ControlGroup group) {
+    return group.evidence() >= MIN_EVIDENCE || group.hasHealthyMinority();
+  }
+
+  private static Outcome describeGroup(Status status, ControlGroup group, End end) {
+    return new Outcome(
+        status,
+        group.impairedCount()
+            + " of "
+            + group.linkCount()
+            + " control links at "
+            + end.device()
+            + " impaired");
+  }
+}

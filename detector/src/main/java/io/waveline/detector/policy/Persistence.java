@@ -1,0 +1,111 @@
+package io.waveline.detector.policy;
+
+import io.waveline.common.Windows;
+import io.waveline.detector.policy.FaultEvidence.Source;
+import io.waveline.detector.policy.FaultEvidence.StartInterval;
+import java.util.List;
+import java.util.OptionalInt;
+
+/**
+ * Tests that the impairment lasts: the earliest flows show it, and flows that start later show it
+ * again by themselves. The stalls of one brief event go on long after it, so only starts count.
+ */
+final class Persistence {
+  /** In nats, from the earliest flows and again from the later ones. */
+  private static final double MIN_EVIDENCE = 10;
+
+  /** Routes converge and devices restart within this time, and block flows meanwhile. */
+  private static final long MIN_BLOCKING_SPAN_MS = 30_000;
+
+  /** One active timeout, after which the records show the flows that could fill the link. */
+  private static final long MIN_SPAN_MS = 10_000;
+
+  /** Evidence after a longer time without any is that of another event. */
+  private static final long MAX_GAP_MS = 45_000;
+
+  /** In nats a second. Evidence that accrues more slowly does not join two events into one. */
+  private static final double MIN_EVIDENCE_RATE = 0.2;
+
+  private Persistence() {}
+
+  /** Returns the span of {@code previous}, extended or replaced by that of {@code evidence}. */
+  static PolicyState extendSpan(PolicyState previous, FaultEvidence evidence) {
+    PolicyState span = findSpan(evidence);
+    if (span.equals(PolicyState.INITIAL)) {
+      return previous;
+    }
+    return span.firstMs() - previous.latestMs() > MAX_GAP_MS
+        ? span
+        : new PolicyState(
+            Math.min(previous.firstMs(), span.firstMs()),
+            Math.max(previous.latestMs(), span.latestMs()));
+  }
+
+  static Outcome testSpan(PolicyState span, FaultEvidence evidence) {
+    if (evidence.source() == Source.SAMPLED_SHARE) {
+      return Outcome.fail("the missing flows may have moved to other links");
+    }
+    long spanMs = Math.max(0, span.latestMs() - span.firstMs());
+    long minSpanMs = evidence.hasBlockingSymptom() ? MIN_BLOCKING_SPAN_MS : MIN_SPAN_MS;
+    if (spanMs < minSpanMs) {
+      return Outcome.fail(
+          "new flows have shown it for %d of %d s", spanMs / 1000, minSpanMs / 1000);
+    }
+    return evidence.windowEndMs() - span.latestMs() > MAX_GAP_MS + evidence.load().sliceLatencyMs()
+        ? Outcome.fail("new flows no longer show it")
+        : Outcome.pass("new flows show it again after %d s", spanMs / 1000);
+  }
+
+  private static PolicyState findSpan(FaultEvidence evidence) {
+    if (evidence.source() != Source.FLOW_DURATIONS) {
+      return new PolicyState(
+          evidence.hasBlockingSymptom() || evidence.source() == Source.PACKET_DEFICIT
+              ? evidence.onsetMs()
+              : evidence.windowEndMs() - Windows.LENGTH_MS,
+          evidence.windowEndMs());
+    }
+    List<StartInterval> intervals = selectImpairedIntervals(evidence.timeline());
+    OptionalInt first = findEvidentIndex(intervals);
+    OptionalInt latest = findEvidentIndex(intervals.reversed());
+    return first.isPresent() && latest.isPresent()
+        ? new PolicyState(
+            intervals.get(first.getAsInt()).startMs(),
+            intervals.reversed().get(latest.getAsInt()).startMs())
+        : PolicyState.INITIAL;
+  }
+
+  /** Returns the run of {@code timeline} with most evidence above {@link #MIN_EVIDENCE_RATE}. */
+  private static List<StartInterval> selectImpairedIntervals(List<StartInterval> timeline) {
+    List<StartInterval> best = List.of();
+    double maxSum = 0;
+    double sum = 0;
+    int fromIndex = 0;
+    for (int index = 0; index < timeline.size(); index++) {
+      long elapsedMs =
+          timeline.get(index).startMs() - timeline.get(Math.max(0, index - 1)).startMs();
+      sum -= MIN_EVIDENCE_RATE * elapsedMs / 1000;
+      if (sum <= 0) {
+        sum = 0;
+        fromIndex = index;
+      }
+      sum += timeline.get(index).evidence();
+      if (sum > maxSum) {
+        maxSum = sum;
+        best = timeline.subList(fromIndex, index + 1);
+      }
+    }
+    return best;
+  }
+
+  /** Returns the index at which the sum of {@code intervals} reaches {@link #MIN_EVIDENCE}. */
+  private static OptionalInt findEvidentIndex(List<StartInterval> intervals) {
+    double sum = 0;
+    for (int index = 0; index < intervals.size(); index++) {
+      sum += intervals.get(index).evidence();
+      if (sum >= MIN_EVIDENCE) {
+        return OptionalInt.of(index);
+      }
+    }
+    return OptionalInt.empty();
+  }
+}
