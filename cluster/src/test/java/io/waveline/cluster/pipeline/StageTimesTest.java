@@ -5,6 +5,7 @@ import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.cluster.pipeline.localizer.SenderTracker;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.timing.Headroom;
 import io.waveline.cluster.timing.Timing.Stage;
@@ -33,7 +34,7 @@ class StageTimesTest {
     assertThat(Timings.computeDelayMs(timing)).isPositive().isBetween(delayMs - 200, delayMs);
     assertThat(timing.getStagesList())
         .extracting(Stage::getName)
-        .startsWith("senders", "routes", "queue", "preparation", "counts", "counts_merge")
+        .startsWith("senders", "delivery", "routes", "queue", "preparation", "counts")
         .endsWith("conclusion", "encoding", "storage", "commit");
     cluster.simulation.runFor(1_000);
     assertThat(cluster.listRunningIds())
@@ -75,6 +76,24 @@ class StageTimesTest {
 
     assertThat(getState().getSenders()).hasSize(2);
     assertThat(Timings.computeDelayMs(awaitTiming(1))).isLessThan(TOLERANCE_MS);
+  }
+
+  @Test
+  void recordsThatALiveSenderHoldsCountAsDelivery() {
+    TestSender sender = startSender();
+    sender.sender.setLiveWatermarkSource(() -> getWindowStartMs(2));
+    sender.sendWindows(1, 2);
+    // A new cluster waits for further live senders.
+    assertThat(awaitTiming(1).getStages(0).getWaitedFor()).isEqualTo("unknown senders (timeout)");
+    long inputTimeMs = cluster.simulation.getNowMs();
+    sender.sender.setLiveWatermarkSource(
+        () -> getWindowStartMs(3) + cluster.simulation.getNowMs() - inputTimeMs);
+    cluster.simulation.runFor(3_000);
+
+    sender.sendWindows(2, 3);
+
+    String senderId = SenderTracker.parseSenderId(getState().getSenders().getFirst());
+    assertStage(2, "delivery", 3_000, "sender " + senderId);
   }
 
   @Test

@@ -13,8 +13,20 @@ final class InputArrivals {
   /** Later advances of a watermark that is far ahead are merged. */
   private static final int MAX_ADVANCE_COUNT = 1_024;
 
-  /** {@code timeMs} is the monotonic time at which {@code source} advanced a watermark. */
-  private record Advance(long timeMs, String source) {}
+  /**
+   * An advance of a watermark by {@code source}, at the monotonic {@code timeMs}.
+   *
+   * @param inputMs the time up to which a live sender had its input then, or {@code NO_TIME}
+   */
+  private record Advance(long timeMs, String source, long inputMs) {
+    /**
+     * Returns when the source had its input up to {@code valueMs}. Live input advances in real
+     * time, so this holds even if it precedes the attempt, or back-pressure delayed the delivery.
+     */
+    long estimateInputTimeMs(long valueMs) {
+      return inputMs < valueMs ? timeMs : timeMs - (inputMs - valueMs);
+    }
+  }
 
   private final NodeServices services;
   private final long attempt;
@@ -36,23 +48,27 @@ final class InputArrivals {
 
   /** {@code deliveredMs} is the watermark of all senders, including {@code heartbeat}. */
   void recordHeartbeat(Frame.Heartbeat heartbeat, long deliveredMs) {
-    String source = "sender " + Long.toHexString(heartbeat.senderId());
+    Advance advance =
+        new Advance(
+            services.loop().getMonotonicMs(),
+            "sender " + Long.toHexString(heartbeat.senderId()),
+            heartbeat.liveWatermarkMs());
     // A sender without records allows for no lateness, so its watermark leads.
     if (heartbeat.attempt() == attempt && heartbeat.firstWindowMs() != Frame.NO_TIME) {
-      recordAdvance(firstSender, heartbeat.watermarkMs(), source);
-      recordAdvance(liveInput, heartbeat.liveWatermarkMs(), source);
+      recordAdvance(firstSender, heartbeat.watermarkMs(), advance);
+      recordAdvance(liveInput, heartbeat.liveWatermarkMs(), advance);
     }
-    recordAdvance(allSenders, deliveredMs, source);
+    recordAdvance(allSenders, deliveredMs, advance);
   }
 
   /** Records an advance of the senders' watermark that the timeout of {@code source} caused. */
   void recordTimeout(String source, long deliveredMs) {
-    recordAdvance(allSenders, deliveredMs, source + " (timeout)");
+    recordAdvance(allSenders, deliveredMs, createAdvance(source + " (timeout)"));
   }
 
   void recordRoutes() {
     ClusterState state = services.state();
-    recordAdvance(routes, state.getRoutingWatermarkMs(), slowestFeed);
+    recordAdvance(routes, state.getRoutingWatermarkMs(), createAdvance(slowestFeed));
     slowestFeed =
         state.getRegionWatermarksMs().entrySet().stream()
             .min(Map.Entry.comparingByValue())
@@ -72,40 +88,38 @@ final class InputArrivals {
             services, attempt, startMs, takeWatermarkTimeMs(startMs + Windows.LENGTH_MS));
     timer.finishOptionalStage("failover", attemptStartMs, "attempt " + attempt);
     Advance lastSender = takeAdvance(allSenders, deliveredMs);
-    timer.finishStage("senders", lastSender.timeMs(), lastSender.source());
+    timer.finishStage("senders", lastSender.estimateInputTimeMs(deliveredMs), lastSender.source());
+    timer.finishStage("delivery", lastSender.timeMs(), lastSender.source());
     Advance lastFeed =
         takeAdvance(routes, services.state().getSettings(startMs).getRoutingToMs(startMs));
     timer.finishStage("routes", lastFeed.timeMs(), lastFeed.source());
     return timer;
   }
 
-  /**
-   * Returns when the first sender had its input up to {@code endMs}. Live input advances in real
-   * time, so it shows that time even if it precedes the attempt, or back-pressure held the window.
-   */
+  /** Returns when the first sender had its input up to {@code endMs}. */
   private long takeWatermarkTimeMs(long endMs) {
-    long deliveryTimeMs = takeAdvance(firstSender, endMs).timeMs();
-    liveInput.headMap(endMs).clear();
-    Map.Entry<Long, Advance> live = liveInput.firstEntry();
-    return live == null
-        ? deliveryTimeMs
-        : Math.min(deliveryTimeMs, live.getValue().timeMs() - (live.getKey() - endMs));
+    return Math.min(
+        takeAdvance(firstSender, endMs).timeMs(),
+        takeAdvance(liveInput, endMs).estimateInputTimeMs(endMs));
   }
 
   /** Returns the advance that reached {@code valueMs}, and discards the earlier ones. */
   private Advance takeAdvance(NavigableMap<Long, Advance> advances, long valueMs) {
     advances.headMap(valueMs).clear();
-    return advances.isEmpty()
-        ? new Advance(services.loop().getMonotonicMs(), "")
-        : advances.firstEntry().getValue();
+    return advances.isEmpty() ? createAdvance("") : advances.firstEntry().getValue();
   }
 
-  private void recordAdvance(NavigableMap<Long, Advance> advances, long valueMs, String source) {
+  private Advance createAdvance(String source) {
+    return new Advance(services.loop().getMonotonicMs(), source, Frame.NO_TIME);
+  }
+
+  private static void recordAdvance(
+      NavigableMap<Long, Advance> advances, long valueMs, Advance advance) {
     if (valueMs != Frame.NO_TIME && (advances.isEmpty() || valueMs > advances.lastKey())) {
       if (advances.size() == MAX_ADVANCE_COUNT) {
         advances.pollLastEntry();
       }
-      advances.put(valueMs, new Advance(services.loop().getMonotonicMs(), source));
+      advances.put(valueMs, advance);
     }
   }
 }
