@@ -3,6 +3,7 @@ package io.waveline.detector;
 import static io.waveline.detector.TestFabric.HEALTHY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.detector.diagnostics.LinkClassifier;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowRecord;

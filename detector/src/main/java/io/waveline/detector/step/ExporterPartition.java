@@ -50,7 +50,8 @@ final class ExporterPartition implements Partition {
   private void writeModel(BinaryWriter reply) {
     ExporterCorrection.writeMap(reply, models.createCorrections(context.topology()));
     sflowHistory.getUsage().writeTo(reply);
-    sflowHistory.writeTo(reply);
+    reply.writeList(
+        SflowQuery.encodeBlocks(sflowHistory, context.topology()), SflowQuery.Block::writeTo);
   }
 
   private void acceptSummaries(BinaryReader request, List<byte[]> summaries, BinaryWriter reply) {

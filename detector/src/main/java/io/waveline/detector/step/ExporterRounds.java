@@ -13,6 +13,7 @@ import io.waveline.detector.rounds.ExporterCorrection;
 import io.waveline.window.WindowContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,9 +27,7 @@ final class ExporterRounds implements ExporterView {
   private final int partitionCount;
   private final Int2ObjectMap<ExporterCorrection> corrections = ExporterCorrection.createMap();
 
-  /** Each partition's encoded {@link SflowHistory}, which only the workers decode. */
-  private final List<BinaryReader> sflowHistories = new ArrayList<>();
-
+  private final List<SflowQuery.Block> sflowBlocks = new ArrayList<>();
   private SflowHistory.Usage sflowUsage = SflowHistory.Usage.NONE;
   private boolean isCounted;
   private Optional<RackMedians> medians = Optional.empty();
@@ -73,16 +72,11 @@ final class ExporterRounds implements ExporterView {
   private void readModel(BinaryReader reply) {
     corrections.putAll(ExporterCorrection.readMap(reply));
     sflowUsage = sflowUsage.add(SflowHistory.Usage.readFrom(reply));
-    sflowHistories.add(reply);
+    sflowBlocks.addAll(reply.readList(SflowQuery.Block::readFrom));
   }
 
-  /** Writes the input of {@link SflowHistory#readQuery}. */
   void writeSflowHistories(BinaryWriter query) {
-    sflowUsage.writeTo(query);
-    query.writeList(
-        sflowHistories,
-        (history, _) ->
-            query.writeRaw(history.getBuffer(), history.getPosition(), history.getRemaining()));
+    new SflowQuery(false, sflowUsage, new BitSet(), sflowBlocks).writeTo(query);
   }
 
   void setCoverage(WindowCoverage windowCoverage) {

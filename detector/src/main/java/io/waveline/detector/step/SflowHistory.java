@@ -15,7 +15,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,8 @@ final class SflowHistory {
 
   /** Of the whole fabric, if {@link #setUsage} has been called. */
   private Usage usage = Usage.NONE;
+
+  private Predicate<StreamKey> isOmitted = _ -> false;
 
   /**
    * What some agents use of the budgets that all agents share.
@@ -109,15 +112,8 @@ final class SflowHistory {
                     : SflowMigration.readEpochs(reader, endMs));
   }
 
-  /**
-   * Reads the histories of all partitions, and retains the agents that {@code isNeeded} accepts.
-   */
-  static SflowHistory readQuery(BinaryReader reader, Predicate<StreamKey> isNeeded) {
-    Usage fabricUsage = Usage.readFrom(reader);
-    SflowHistory history = new SflowHistory();
-    reader.readList(_ -> readFrom(reader, isNeeded)).forEach(history::putAll);
-    history.setUsage(fabricUsage);
-    return history;
+  void setOmittedAgents(Predicate<StreamKey> isAgentOmitted) {
+    isOmitted = isAgentOmitted;
   }
 
   Usage getUsage() {
@@ -130,14 +126,22 @@ final class SflowHistory {
 
   /** Returns the agents of each exporter partition. */
   List<SflowHistory> splitByPartition(Topology topology, PartitionLayout layout) {
-    List<SflowHistory> parts =
-        Stream.generate(SflowHistory::new).limit(layout.getExporterPartitionCount()).toList();
+    Map<Integer, SflowHistory> parts =
+        groupAgents(key -> layout.findExporterPartition(topology.findSwitch(key.exporter())));
+    return IntStream.range(0, layout.getExporterPartitionCount())
+        .mapToObj(index -> parts.computeIfAbsent(index, _ -> new SflowHistory()))
+        .toList();
+  }
+
+  /** Returns the groups in ascending order. */
+  Map<Integer, SflowHistory> groupAgents(ToIntFunction<StreamKey> findGroup) {
+    Map<Integer, SflowHistory> groups = new TreeMap<>();
     agents.forEach(
         (key, entry) ->
-            parts
-                .get(layout.findExporterPartition(topology.findSwitch(key.exporter())))
+            groups
+                .computeIfAbsent(findGroup.applyAsInt(key), _ -> new SflowHistory())
                 .putEntry(key, entry));
-    return parts;
+    return groups;
   }
 
   /** Retains only the agents that {@code isNeeded} accepts. */
@@ -166,6 +170,9 @@ final class SflowHistory {
   }
 
   AgentLeases decodeAgent(StreamKey key) {
+    if (isOmitted.test(key)) {
+      throw new IllegalStateException("the query omits the sFlow history of " + key.exporter());
+    }
     Entry entry = agents.get(key);
     return entry == null ? new AgentLeases() : AgentLeases.decode(entry.encoded);
   }

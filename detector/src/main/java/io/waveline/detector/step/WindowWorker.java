@@ -110,7 +110,8 @@ public final class WindowWorker {
       MessageList sflowMessages = new MessageList();
       deduplicator
           .createSummary(
-              SflowHistory.readQuery(reader, deduplicator::hasDomain),
+              SflowQuery.readFrom(reader)
+                  .decodeHistory(context.topology(), deduplicator::hasDomain),
               reader.readLong(),
               sflowMessages)
           .writeTo(writer);

@@ -2,21 +2,25 @@ package io.waveline.detector.step;
 
 import static io.waveline.window.StarFabric.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.IpAddress;
 import io.waveline.coverage.StreamKey;
 import io.waveline.detector.offline.WindowAnalyzer;
+import io.waveline.detector.partition.IndexRange;
 import io.waveline.detector.step.AgentLeases.Novelty;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
 import io.waveline.window.StarFabric;
+import io.waveline.window.WindowContext;
 import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -85,7 +89,7 @@ class SflowHistoryTest {
     for (; window < 190; window++) {
       List<byte[]> messages = new ArrayList<>();
       for (long bootMs : new long[] {0, 900_000}) {
-        createDatagrams(bootMs, 40).forEach(datagram -> messages.add(encodeMessage(datagram)));
+        createDatagrams(bootMs, 40).forEach(datagram -> messages.add(encodeMessage(0, datagram)));
       }
       WindowResult result =
           WindowAnalyzer.analyze(fabric.createContext(window), checkpoint, messages);
@@ -97,8 +101,64 @@ class SflowHistoryTest {
     assertThat(line.coverage()).isBetween(0.48, 0.52);
   }
 
-  private static byte[] encodeMessage(SflowDatagram datagram) {
-    IpAddress address = StarFabric.getExporter(0);
+  @Test
+  void limitsAnAgentThatSendsForHours() {
+    int maxLength = 0;
+    for (int agent = 1; agent <= 4_096; agent++) {
+      admitDatagrams(agent, createDatagrams(-3_600_000, WINDOW_MS));
+    }
+    history.addWindow(changes, windowEndMs);
+    SflowHistory.Usage usage = history.getUsage();
+    history = new SflowHistory();
+    changes = new SflowHistory();
+    while (window < 2_000) {
+      history.setUsage(usage);
+      admitDatagrams(0, createDatagrams(-3_600_000, 200));
+      maxLength = Math.max(maxLength, finishWindow());
+    }
+
+    assertThat(refusedCount).isZero();
+    assertThat(maxLength).isLessThan(1_000);
+  }
+
+  @Test
+  void aWorkerReceivesOnlyTheHistoryOfItsOwnSwitches() {
+    int switchCount = 512;
+    StarFabric fabric = new StarFabric(switchCount);
+    byte[] checkpoint =
+        WindowAnalyzer.analyze(fabric.createContext(0), new byte[0], encodeMessages(0, switchCount))
+            .checkpoint();
+    window++;
+    WindowContext context = fabric.createContext(window);
+    byte[] query = new InProcessStep(context, checkpoint).getQuery();
+    int device = context.topology().findSwitch(StarFabric.getExporter(100));
+
+    byte[] half = SflowQuery.selectSwitches(query, List.of(new IndexRange(0, 256)), true);
+    byte[] selected =
+        SflowQuery.selectSwitches(half, List.of(new IndexRange(device, device + 1)), false);
+
+    assertThat(selected.length).isLessThan(query.length / 16);
+    assertThat(new WindowWorker(context, encodeMessages(100, 101)).answer(selected))
+        .isEqualTo(new WindowWorker(context, encodeMessages(100, 101)).answer(query));
+    assertThat(SflowQuery.selectSwitches(query, List.of(), false)).isSameAs(query);
+    for (int exporter : new int[] {200, 400}) {
+      WindowWorker otherWorker = new WindowWorker(context, encodeMessages(exporter, exporter + 1));
+      assertThatThrownBy(() -> otherWorker.answer(selected))
+          .hasMessageContaining("omits the sFlow history");
+    }
+  }
+
+  private List<byte[]> encodeMessages(int firstExporter, int endExporter) {
+    return IntStream.range(firstExporter, endExporter)
+        .boxed()
+        .flatMap(
+            exporter ->
+                createDatagrams(0, 200).stream().map(datagram -> encodeMessage(exporter, datagram)))
+        .toList();
+  }
+
+  private static byte[] encodeMessage(int exporter, SflowDatagram datagram) {
+    IpAddress address = StarFabric.getExporter(exporter);
     return new FlowMessageWriter()
         .start(
             ExportProtocol.SFLOW5,
