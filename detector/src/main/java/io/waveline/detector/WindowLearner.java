@@ -169,7 +169,7 @@ final class WindowLearner {
         || healthyShare
             >= MIN_STABLE_FRACTION
                 * Watchlist.estimateHealthyShare(
-                    counted.prepared().slowHostLinks(), observation, recordCount)) {
+                    counted.prepared().listSlowHostLinks(), observation, recordCount)) {
       observation.model().learnDispersion(state.rates(), observation.counts(), suspectedLinks);
     }
     state

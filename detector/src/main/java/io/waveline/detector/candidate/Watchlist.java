@@ -350,18 +350,6 @@ public final class Watchlist implements WatchedLinks {
             (link, alarm) -> candidates.computeIfAbsent(link, Candidate::new).openAlarm(alarm));
   }
 
-  /** Discards the evidence of {@code links}, which refers to the baselines that they had before. */
-  public void restartCandidates(BitSet links) {
-    links.stream()
-        .mapToObj(candidates::get)
-        .filter(Objects::nonNull)
-        .forEach(
-            candidate -> {
-              candidate.resetEvidence();
-              candidate.resetFrozenWindowCount();
-            });
-  }
-
   /** Discards the evidence of a candidate whose host's offsets have changed. */
   public void discardEvidence(int link) {
     Optional.ofNullable(candidates.get(link)).ifPresent(Candidate::resetEvidence);

@@ -11,8 +11,11 @@ import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.InputProblem;
+import java.util.BitSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The hosts whose records show another attachment than the inventory does. A host's address
@@ -70,6 +73,19 @@ public final class HostAttachments {
     countsByLink.replaceAll(
         (link, old) ->
             new Counts(old.total + countOutliers(counts, link), old.unlistedPort, old.foreignPort));
+  }
+
+  /** Returns the links whose counts {@link #learnWindow} can read. */
+  public IntStream listReadLinks(CounterMap statistics) {
+    BitSet links = new BitSet();
+    countsByLink.keySet().forEach(links::set);
+    Stream.of(
+            Statistic.FOREIGN_HOST_PORT,
+            Statistic.UNLISTED_HOST_SWITCH,
+            Statistic.UNLISTED_HOST_PORT)
+        .forEach(kind -> statistics.forEachCounter(kind, (link, _) -> links.set(link)));
+    PortSenders.forEachSoleSender(statistics, (link, _) -> links.set(link));
+    return links.stream();
   }
 
   private void addCount(int link, long count, boolean isForeign) {

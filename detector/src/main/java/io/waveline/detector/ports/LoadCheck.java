@@ -40,6 +40,13 @@ final class LoadCheck {
 
   private int nextSwitch;
 
+  /** Returns the links that the next {@link #checkSwitches} reads. */
+  IntStream listNextLinks(Topology topology) {
+    int switchCount = topology.getSwitchCount();
+    return IntStream.range(0, Math.min(switchCount, MAX_SWITCHES_PER_WINDOW))
+        .flatMap(index -> topology.listLinks((nextSwitch + index) % switchCount));
+  }
+
   /** Checks the next switches of the rotation. */
   void checkSwitches(Topology topology, UsualLoads countedLoads, RecordedLoads recordedLoads) {
     int switchCount = topology.getSwitchCount();

@@ -2,9 +2,11 @@ package io.waveline.detector.ports;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One window's counter samples of some switches. Merging is a union. */
 public final class PortSummary {
@@ -19,6 +21,13 @@ public final class PortSummary {
     readings.addAll(reader.readList(PortReading::readFrom));
     fullSpeedPorts.addAll(
         reader.readList(_ -> new FullSpeedPort(reader.readVarInt(), reader.readVarLong())));
+  }
+
+  /** Returns the links whose readings {@link PortMonitor} may compare with the flow records. */
+  public IntStream listComparedLinks(Topology topology) {
+    return readings.stream()
+        .filter(reading -> reading.isUp() || topology.isRedundantLink(reading.port() >> 1))
+        .mapToInt(reading -> reading.port() >> 1);
   }
 
   void sortEntries() {

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Selects the lossy flows of a window that are retained. In a large fabric most are background
@@ -134,6 +135,10 @@ final class FlowSelector {
       }
     }
     return linkScores;
+  }
+
+  IntStream listScoredLinks() {
+    return scores.keySet().intStream().map(directedLink -> directedLink >> 1);
   }
 
   void clearScores() {

@@ -14,22 +14,29 @@ public final class HeaderWindow {
   private final HeaderSummary summary;
   private final HopQuery query;
 
+  /** The links that the lossy flows may cross. */
+  private final BitSet crossedLinks = new BitSet();
+
   /** Asks for the hops of the flows whose paths the routes leave open. */
   public HeaderWindow(HeaderSummary summary, WindowContext context, BitSet distrustedSwitches) {
     this.summary = summary;
-    List<LossyFlow> flows =
-        summary.flows.values().stream().filter(flow -> !flow.isTunnelled()).toList();
+    List<LossyFlow> flows = List.copyOf(summary.flows.values());
     List<LinkBundle> paths =
         flows.isEmpty()
             ? List.of()
             : new LossTracer(context, distrustedSwitches).traceFlows(flows, context.startMs());
+    LossTracer.listLinks(paths).forEach(crossedLinks::set);
     query =
         new HopQuery(
             IntStream.range(0, flows.size())
-                .filter(index -> isUncertain(paths.get(index)))
+                .filter(index -> !flows.get(index).isTunnelled() && isUncertain(paths.get(index)))
                 .limit(MAX_QUERIED_FLOW_COUNT)
                 .mapToLong(index -> flows.get(index).computeHash(context.startMs()))
                 .toArray());
+  }
+
+  public IntStream listCrossedLinks() {
+    return crossedLinks.stream();
   }
 
   public HopQuery getQuery() {

@@ -71,6 +71,12 @@ final class LossTracer {
     return List.of(paths);
   }
 
+  static IntStream listLinks(List<LinkBundle> paths) {
+    return paths.stream()
+        .flatMapToInt(path -> IntStream.of(path.directedLinks()))
+        .map(directedLink -> directedLink >> 1);
+  }
+
   /** Returns whether a result of {@link #traceFlows} is that of a flow that met a maintenance. */
   @SuppressWarnings("ReferenceEquality")
   static boolean isExcluded(LinkBundle path) {

@@ -130,6 +130,23 @@ public final class SampledLossMonitor {
         >= MIN_SPARED_EVIDENCE;
   }
 
+  /**
+   * Returns the links that the next {@link #advanceWindow} reads for the earlier windows' flows.
+   */
+  public IntStream listRetainedLinks(WindowContext context, BitSet distrustedSwitches) {
+    if (windows.isEmpty()) {
+      return selector.listScoredLinks();
+    }
+    LossTracer tracer = new LossTracer(context, distrustedSwitches);
+    return IntStream.concat(
+        selector.listScoredLinks(),
+        windows.stream()
+            .filter(window -> context.startMs() - window.startMs() < HISTORY_MS)
+            .flatMapToInt(
+                window ->
+                    LossTracer.listLinks(tracer.traceFlows(window.flows(), window.startMs()))));
+  }
+
   /** Returns the links with an ongoing loss in the latest window. */
   public IntStream listLossyLinks() {
     return causes.keySet().stream().mapToInt(directedLink -> directedLink >> 1).distinct();
