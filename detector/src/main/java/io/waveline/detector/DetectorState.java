@@ -8,6 +8,7 @@ import io.waveline.detector.candidate.HostAudits;
 import io.waveline.detector.candidate.SlowHosts;
 import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.diagnostics.LinkDiagnostics;
+import io.waveline.detector.drains.OutsideLoad;
 import io.waveline.detector.hashing.HashLearner;
 import io.waveline.detector.lifecycle.Advisories;
 import io.waveline.detector.links.LearnCommand;
@@ -37,7 +38,7 @@ record DetectorState(
     ExportProfile exports,
     Watchlist watchlist,
     HashLearner hashes,
-    DrainAnalysis drains,
+    OutsideLoad outsideLoad,
     RemovedBaselines removed,
     LinkDiagnostics diagnostics,
     HostAttachments attachments) {
@@ -82,7 +83,7 @@ record DetectorState(
                             .map(Watchlist::restoreAlarms))
                 .orElseGet(Watchlist::new),
             HashLearner.readFrom(checkpoint, context),
-            new DrainAnalysis(checkpoint, context),
+            OutsideLoad.readFrom(checkpoint),
             LinkCheckpoints.readRemovedBaselines(checkpoint, context.startMs()),
             new LinkDiagnostics(checkpoint, context),
             checkpoint
@@ -134,7 +135,7 @@ record DetectorState(
     checkpoint.writeSection(WATCHLIST, watchlist::writeTo);
     exports.writeTo(checkpoint);
     hashes.writeTo(checkpoint);
-    drains.writeTo(checkpoint);
+    outsideLoad.writeTo(checkpoint);
   }
 
   private void changeTopology(TopologyChange change) {

@@ -5,15 +5,14 @@ import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.drains.AssessmentInputs;
 import io.waveline.detector.drains.CableUse;
 import io.waveline.detector.drains.DrainAdvisor;
-import io.waveline.detector.drains.DrainLoads;
 import io.waveline.detector.drains.DrainObserver;
-import io.waveline.detector.drains.OutsideLoad;
-import io.waveline.detector.drains.RecentLoads;
+import io.waveline.detector.drains.DrainWindow;
+import io.waveline.detector.drains.LoadPass;
+import io.waveline.detector.drains.LoadRequests;
 import io.waveline.detector.drains.RequestAssessor;
 import io.waveline.detector.lifecycle.Lifecycle;
+import io.waveline.detector.links.FetchedLinks;
 import io.waveline.detector.observation.Observation;
-import io.waveline.detector.observation.OutsideFlows;
-import io.waveline.detector.observation.PathlessLoad;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.drain.state.DrainObservation;
 import io.waveline.drain.state.DrainObservation.Safety;
@@ -21,9 +20,7 @@ import io.waveline.drain.state.DrainQuery;
 import io.waveline.drain.state.DrainReport;
 import io.waveline.drain.state.DrainTarget;
 import io.waveline.fabric.Topology;
-import io.waveline.window.WindowContext;
 import io.waveline.window.WindowMaintenance;
-import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.verdict.LinkExplanation;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -32,72 +29,77 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The part of one window's step that concerns drains: load history, advice and observations. */
+/**
+ * The part of one window's step that concerns drains: the advice of its verdict, and afterwards the
+ * requests and the open drains. One thread at a time.
+ */
 public final class DrainAnalysis {
-  private final OutsideLoad outsideLoad;
-  private final RecentLoads recentLoads;
+  private List<DrainQuery> expectedQueries = List.of();
+  private WindowMaintenance expectedMaintenance = WindowMaintenance.NONE;
 
   /** Absent for an incomplete window, and during the warm-up. */
   private @Nullable ConcludedWindow concluded;
 
   private record ConcludedWindow(
-      Topology topology, Detection detection, RequestAssessor requests, DrainObserver observer) {}
-
-  DrainAnalysis(Checkpoint previous, WindowContext context) {
-    outsideLoad = OutsideLoad.readFrom(previous);
-    recentLoads = RecentLoads.readFrom(previous, context);
-  }
-
-  void writeTo(Checkpoint checkpoint) {
-    outsideLoad.writeTo(checkpoint);
-    recentLoads.writeTo(checkpoint);
-  }
-
-  /** Adds the count round's flows with an address outside the inventory, and returns their load. */
-  OutsideFlows addOutsideFlows(WindowContext context, CounterMap statistics, boolean isComplete) {
-    outsideLoad.addWindow(statistics, context.topology(), isComplete);
-    return new OutsideFlows(
-        context.routing(),
-        statistics,
-        new PathlessLoad(
-            context.routing(),
-            outsideLoad.estimateBytes(context.topology(), false, false),
-            outsideLoad.estimateBytes(context.topology(), true, false)));
-  }
+      Topology topology,
+      Detection detection,
+      FetchedLinks rows,
+      RequestAssessor requests,
+      DrainObserver observer) {}
 
   /**
-   * Learns the window's loads, and returns {@code detection} with drain advice.
-   *
-   * @param upLinks the links whose port counters of this window show a working port
+   * Makes the partitions send the rows of these links, if it precedes the evidence round. The
+   * verdict does not depend on it.
    */
-  Detection annotateDetection(
-      Detection detection,
-      Observation observation,
-      CounterMap statistics,
-      Lifecycle lifecycle,
-      Watchlist watchlist,
-      BitSet upLinks) {
+  public void expectDrains(List<DrainQuery> queries, WindowMaintenance scheduled) {
+    expectedQueries = queries;
+    expectedMaintenance = scheduled;
+  }
+
+  /** Returns the links whose counts {@link #observeDrains} will read. */
+  IntStream listObservedLinks(Topology topology) {
+    return expectedQueries.stream().flatMapToInt(query -> listObservedLinks(query, topology));
+  }
+
+  private static IntStream listObservedLinks(DrainQuery query, Topology topology) {
+    int link = query.target().findLink(topology);
+    return link == Topology.NONE
+        ? IntStream.empty()
+        : topology.listLinks(topology.getSourceDevice(2 * link));
+  }
+
+  /** Returns the request to the {@link LoadPass} of each partition. */
+  List<byte[]> createLoadRequests(
+      WindowScope scope, Observation observation, CounterMap statistics, BitSet candidateLinks) {
     Topology topology = observation.getTopology();
-    CableUse cables = new CableUse(observation, statistics, upLinks);
-    BitSet impairedLinks =
-        AssessmentInputs.findImpairedLinks(
-            topology, lifecycle, watchlist, detection.advisoryChanges());
+    Watchlist watchlist = scope.getState().watchlist();
+    BitSet impairedLinks = new BitSet();
+    watchlist.getAdvisories().listLeadingLinks(topology).forEach(impairedLinks::set);
+    watchlist.listOpenAlarms().alarms().forEach(alarm -> impairedLinks.set(alarm.link()));
+    BitSet requestedLinks = new BitSet();
+    IntStream.concat(
+            expectedQueries.stream().mapToInt(query -> query.target().findLink(topology)),
+            expectedMaintenance.resolveLinks(topology).listLinks())
+        .filter(link -> link != Topology.NONE)
+        .forEach(requestedLinks::set);
+    return new LoadRequests(observation, statistics, scope.getState().outsideLoad())
+        .encodeRequests(scope.getLayout(), impairedLinks, candidateLinks, requestedLinks);
+  }
+
+  /** Returns {@code detection} with drain advice. */
+  Detection annotateDetection(Detection detection, DrainWindow window, FetchedLinks rows) {
+    Observation observation = window.observation();
+    Lifecycle lifecycle = window.lifecycle();
+    Watchlist watchlist = window.watchlist();
+    Topology topology = observation.getTopology();
+    CableUse cables = new CableUse(observation, window.statistics(), window.upLinks());
     AssessmentInputs inputs =
         new AssessmentInputs(
-            observation.context().routing(),
-            new DrainLoads(
-                observation,
-                statistics,
-                outsideLoad,
-                recentLoads,
-                lifecycle.listImpairedLinks(),
-                AssessmentInputs.findCongestedLinks(
-                    topology, detection.findings(), detection.details())),
-            AssessmentInputs.describeStates(
-                observation, lifecycle, watchlist, cables, impairedLinks));
+            window, cables, detection.advisoryChanges(), detection.findings(), detection.details());
     DrainAdvisor advisor =
         new DrainAdvisor(
             observation.context(),
@@ -119,7 +121,8 @@ public final class DrainAnalysis {
           new ConcludedWindow(
               topology,
               result,
-              new RequestAssessor(inputs, lifecycle::isPositionUnverified),
+              rows,
+              new RequestAssessor(inputs.withRequestedRows(), lifecycle::isPositionUnverified),
               new DrainObserver(
                   observation,
                   lifecycle,
@@ -156,6 +159,9 @@ public final class DrainAnalysis {
     if (concluded == null || (queries.isEmpty() && scheduled.isEmpty())) {
       return DrainReport.EMPTY;
     }
+    ConcludedWindow window = concluded;
+    List<DrainQuery> observedQueries =
+        queries.stream().filter(query -> hasRows(query, window)).toList();
     List<String> advisedLinks =
         Stream.concat(
                 listSafeAlarms().stream().map(DrainTarget::link),
@@ -165,15 +171,25 @@ public final class DrainAnalysis {
             .distinct()
             .toList();
     RequestAssessor.Decisions decisions =
-        concluded.requests.decideRequests(queries, scheduled, advisedLinks);
+        concluded.requests.decideRequests(
+            queries.stream().filter(query -> !query.isPending() || hasRows(query, window)).toList(),
+            scheduled,
+            advisedLinks);
     List<DrainObservation> observations =
         new ArrayList<>(
-            queries.isEmpty()
+            observedQueries.isEmpty()
                 ? List.of(DrainObservation.NO_DRAIN)
-                : concluded.observer.observeDrains(queries, decisions.safetyById()));
+                : concluded.observer.observeDrains(observedQueries, decisions.safetyById()));
     observations.set(
         0, observations.getFirst().withObjections(selectReasons(decisions.adviceByLink(), false)));
     return new DrainReport(observations, selectReasons(decisions.adviceByLink(), true));
+  }
+
+  /** A drain that {@link #expectDrains} did not have is left to the next window. */
+  private static boolean hasRows(DrainQuery query, ConcludedWindow window) {
+    BitSet links = new BitSet();
+    listObservedLinks(query, window.topology).forEach(links::set);
+    return window.rows.findAbsentLinks(links).isEmpty();
   }
 
   /** Returns the cables of the new alarms that the verdict calls safe to drain. */

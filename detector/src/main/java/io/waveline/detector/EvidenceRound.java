@@ -5,6 +5,8 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.diagnostics.DiagnosticsPass;
 import io.waveline.detector.diagnostics.LinkReport;
+import io.waveline.detector.drains.DrainWindow;
+import io.waveline.detector.drains.LoadPass;
 import io.waveline.detector.inference.Inference;
 import io.waveline.detector.inference.Reports;
 import io.waveline.detector.lifecycle.Lifecycle;
@@ -80,7 +82,11 @@ final class EvidenceRound implements DetectorRound {
                             counted.statistics(),
                             counted.query().thresholds(),
                             state.watchlist(),
-                            state.exports().findDistrustedSwitches()))),
+                            state.exports().findDistrustedSwitches()),
+                    scope
+                        .getDrains()
+                        .createLoadRequests(
+                            scope, observation, counted.statistics(), candidateLinks))),
             selectRows(),
             workerQuery.toByteArray());
   }
@@ -99,8 +105,7 @@ final class EvidenceRound implements DetectorRound {
         .addParallelLinks(prepared.links().comparedLinks().stream())
         .addLinks(observation.maskedLinks().stream())
         .addLinks(prepared.slowHostLinks().stream())
-        // The drain advice reads every link.
-        .addAllLinks();
+        .addLinks(scope.getDrains().listObservedLinks(counted.getTopology()));
   }
 
   @Override
@@ -139,7 +144,19 @@ final class EvidenceRound implements DetectorRound {
                 observation,
                 watchlist,
                 WorkingPorts.findUpLinks(switches.ports()));
-    Detection detection = createDetection(inference.reports(), lifecycle, switches, linkReport);
+    Detection detection =
+        scope
+            .getDrains()
+            .annotateDetection(
+                createDetection(inference.reports(), lifecycle, linkReport),
+                new DrainWindow(
+                    observation,
+                    counted.statistics(),
+                    lifecycle,
+                    watchlist,
+                    WorkingPorts.findUpLinks(switches.ports()),
+                    EvidenceReply.merge(replies).listReplies(LoadPass.INDEX)),
+                view.links());
     return new ConcludedWindow(
         detection, learner.learnWindow(inference, lifecycle, candidateLinks, view.capacities()));
   }
@@ -166,8 +183,7 @@ final class EvidenceRound implements DetectorRound {
         state.hashes().findRefutedSwitches());
   }
 
-  private Detection createDetection(
-      Reports reports, Lifecycle lifecycle, SwitchSummary switches, LinkReport linkReport) {
+  private Detection createDetection(Reports reports, Lifecycle lifecycle, LinkReport linkReport) {
     BitSet slowHostLinks = counted.prepared().listSlowHostLinks();
     Diagnostics diagnostics =
         counted.createDiagnostics(
@@ -175,15 +191,7 @@ final class EvidenceRound implements DetectorRound {
     Findings allFindings = reports.createFindings(slowHostLinks);
     Findings findings = allFindings.truncateLists(Findings.MAX_LINE_COUNT);
     Details details = reports.createDetails(diagnostics).withFindings(allFindings, slowHostLinks);
-    return state
-        .drains()
-        .annotateDetection(
-            new Detection(
-                lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details),
-            observation,
-            counted.statistics(),
-            lifecycle,
-            state.watchlist(),
-            WorkingPorts.findUpLinks(switches.ports()));
+    return new Detection(
+        lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details);
   }
 }

@@ -120,7 +120,7 @@ final class FilterRound implements DetectorRound {
         query.distrustedSwitches(),
         coverage,
         new UnknownRoutes(context, statistics),
-        state.drains().addOutsideFlows(context, statistics, coverage.isComplete()),
+        state.outsideLoad().addFlows(context.routing(), statistics, coverage.isComplete()),
         new MaintainedFlows(statistics),
         SilentRacks.findSenders(context, windowCoverage, counts, baselines),
         view.capacities()

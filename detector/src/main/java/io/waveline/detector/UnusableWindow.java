@@ -2,6 +2,7 @@ package io.waveline.detector;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.detector.diagnostics.DiagnosticsPass;
+import io.waveline.detector.drains.LoadPass;
 import io.waveline.detector.links.EvidenceReply;
 import io.waveline.detector.links.LearnCommand;
 import io.waveline.detector.links.LinkReply;
@@ -60,7 +61,8 @@ final class UnusableWindow implements DetectorRound {
                     scope
                         .getState()
                         .diagnostics()
-                        .createRequests(scope.getLayout(), scope.getState().isWarmingUp()))),
+                        .createRequests(scope.getLayout(), scope.getState().isWarmingUp()),
+                    LoadPass.createEmptyRequests(scope.getLayout()))),
             new LinkSelection(counted.getTopology())
                 .addLinks(portSpeedsGbps.keySet().stream().mapToInt(Integer::intValue)),
             null);

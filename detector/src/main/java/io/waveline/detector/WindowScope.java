@@ -27,6 +27,7 @@ final class WindowScope {
   private final ExporterView exporters;
   private final Parallelism parallelism;
   private final AlarmPolicy policy;
+  private final DrainAnalysis drains;
   private final List<LinkReply> fetchedRows;
   private Optional<FetchedLinks> links = Optional.empty();
 
@@ -37,12 +38,14 @@ final class WindowScope {
       ExporterView exporters,
       Parallelism parallelism,
       AlarmPolicy policy,
+      DrainAnalysis drains,
       List<LinkReply> fetchedRows) {
     this.layout = layout;
     this.state = state;
     this.exporters = exporters;
     this.parallelism = parallelism;
     this.policy = policy;
+    this.drains = drains;
     this.fetchedRows = List.copyOf(fetchedRows);
   }
 
@@ -60,6 +63,10 @@ final class WindowScope {
 
   Parallelism getParallelism() {
     return parallelism;
+  }
+
+  DrainAnalysis getDrains() {
+    return drains;
   }
 
   AlarmPolicy getPolicy() {

@@ -174,13 +174,15 @@ final class CapacityCheck {
         .filter(other -> other >> 1 != link && !projection.unavailableLinks.get(other >> 1))
         .filter(
             other -> {
-              double baseline = loads.getBaselineUtilization(other);
+              double bound = loads.measurements.boundBaselineUtilization(other);
               double limit = 1 / bundles.computeOutageFactor(other >> 1, /* minDownCount= */ 0);
               double gainGbps =
-                  baseline <= limit && baseline * factor > limit ? boundGainGbps(shifts, other) : 0;
+                  loads.getBaselineUtilization(other) <= limit && bound * factor > limit
+                      ? boundGainGbps(shifts, other)
+                      : 0;
               return gainGbps > MIN_GAIN_GBPS
                   && gainGbps + boundGainGbps(reservedShifts, other)
-                      > (limit - baseline) * loads.getSpeedGbps(other);
+                      > (limit - bound) * loads.getSpeedGbps(other);
             })
         .mapToObj(
             other ->
@@ -189,7 +191,7 @@ final class CapacityCheck {
                     "Its traffic could fill %s, which is at %s load%s, if enough of it goes that way."
                         .formatted(
                             topology.getLinkId(other >> 1),
-                            formatPercent(loads.getBaselineUtilization(other)),
+                            formatPercent(loads.measurements.boundBaselineUtilization(other)),
                             bundles.computeOutageFactor(other >> 1, /* minDownCount= */ 0) > 1
                                 ? " " + UNREPORTED_POSITION
                                 : "")))

@@ -9,6 +9,11 @@ public interface FabricLoads {
   /** Returns the utilization over the last minutes, or before a fault suppressed the traffic. */
   double getBaselineUtilization(int directedLink);
 
+  /** Is at least the baseline, which is only an estimate for a link whose load is not known. */
+  default double boundBaselineUtilization(int directedLink) {
+    return getBaselineUtilization(directedLink);
+  }
+
   /** Returns whether the detector attributes slow flows of {@code link} to its load. */
   boolean isCongested(int link);
 

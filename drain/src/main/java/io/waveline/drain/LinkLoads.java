@@ -131,7 +131,9 @@ final class LinkLoads {
 
   private boolean isBusy(int link, double limit) {
     return routing.isRouted(link)
-        && getBaselineUtilization(link) * topology.getBundles().expandLink(link).length > limit;
+        && measurements.boundBaselineUtilization(link)
+                * topology.getBundles().expandLink(link).length
+            > limit;
   }
 
   /**

@@ -6,7 +6,6 @@ import io.waveline.cluster.state.RandomFabric.Cable;
 import io.waveline.cluster.state.RandomFabric.Loads;
 import io.waveline.cluster.state.RandomFabric.Node;
 import io.waveline.cluster.state.RandomFabric.Trunk;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.drain.state.Drain;
 import io.waveline.fabric.SamplingMode;
 import java.util.ArrayList;
@@ -290,7 +289,6 @@ final class DrainGrantPropertyTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "outside-rack", message = "GRANTED")
   void noGrantFillsALinkOfAnOutsideAddressWithoutIngressInterfaces() {
     assertNoHarmBelowOutsideAddresses(5, false);
   }
@@ -341,7 +339,6 @@ final class DrainGrantPropertyTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "cables-2", message = "but was: GRANTED")
   void noGrantOfABlackholeFillsItsReplacementsAfterAnInventoryWithoutThem() {
     omitCablesDuringBlackhole(0.7, 29, 30);
 

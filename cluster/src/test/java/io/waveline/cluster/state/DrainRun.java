@@ -210,11 +210,14 @@ final class DrainRun {
       for (int second = 0; second < 5; second++) {
         exportSecond(startMs + 1000L * second, second == 0).forEach(worker::addBatch);
       }
+      long endMs = getTimeMs() + Windows.LENGTH_MS;
+      localizer
+          .getDrains()
+          .expectDrains(log.listQueries(endMs), log.selectScheduledMaintenance(endMs));
       while (!localizer.isDone()) {
         localizer.accept(List.of(worker.answer(localizer.getQuery())));
       }
       windowIndex++;
-      long endMs = getTimeMs();
       log.advanceWindow(List.of(), endMs, endMs);
       DrainReport report =
           localizer

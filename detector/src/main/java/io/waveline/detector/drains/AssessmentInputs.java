@@ -1,6 +1,5 @@
 package io.waveline.detector.drains;
 
-import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.observation.Observation;
 import io.waveline.drain.DrainAssessor;
@@ -18,34 +17,92 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** What the advice and the requests of one window are assessed on. */
-public record AssessmentInputs(RoutingView routing, FabricLoads loads, LinkStates states) {
+/**
+ * What the advice or the requests of one window are assessed on. Most windows assess nothing, so
+ * the partitions' replies are decoded on first use.
+ */
+public final class AssessmentInputs {
+  private final DrainWindow window;
+  private final CableUse cables;
+  private final BitSet impairedLinks;
+  private final BitSet congestedLinks;
+  private final boolean includesRequestedRows;
+  private @Nullable DrainLoads loads;
+
+  /** Creates the inputs of the verdict, which lack the loads that only drains have asked for. */
+  public AssessmentInputs(
+      DrainWindow window,
+      CableUse cables,
+      List<AdvisoryChange> advisoryChanges,
+      Findings findings,
+      Details details) {
+    this(
+        window,
+        cables,
+        findImpairedLinks(window, advisoryChanges),
+        findCongestedLinks(window.observation().getTopology(), findings, details),
+        false);
+  }
+
+  private AssessmentInputs(
+      DrainWindow window,
+      CableUse cables,
+      BitSet impairedLinks,
+      BitSet congestedLinks,
+      boolean includesRequestedRows) {
+    this.window = window;
+    this.cables = cables;
+    this.impairedLinks = impairedLinks;
+    this.congestedLinks = congestedLinks;
+    this.includesRequestedRows = includesRequestedRows;
+  }
+
+  public AssessmentInputs withRequestedRows() {
+    return new AssessmentInputs(window, cables, impairedLinks, congestedLinks, true);
+  }
+
+  RoutingView getRouting() {
+    return window.observation().context().routing();
+  }
+
+  FabricLoads getLoads() {
+    if (loads == null) {
+      loads =
+          new DrainLoads(
+              window.observation(), window.loadReplies(), congestedLinks, includesRequestedRows);
+    }
+    return loads;
+  }
+
   DrainAssessor createAssessor(OperationBudget budget) {
-    return new DrainAssessor(routing, loads, states, budget);
+    return new DrainAssessor(getRouting(), getLoads(), describeStates(), budget);
   }
 
   /** Returns whether {@code link} has an open alarm or advisory. */
   boolean isNamed(int link) {
-    return states.impairedLinks().get(link);
+    return impairedLinks.get(link);
   }
 
-  /** Returns the links with an alarm or an advisory, including those that the window raises. */
-  public static BitSet findImpairedLinks(
-      Topology topology, Lifecycle lifecycle, Watchlist watchlist, List<AdvisoryChange> changes) {
+  /** Returns whether the window attributes the slow flows of {@code link} to its load. */
+  boolean isCongested(int link) {
+    return congestedLinks.get(link);
+  }
+
+  private static BitSet findImpairedLinks(DrainWindow window, List<AdvisoryChange> changes) {
     BitSet links =
         findLinks(
-            topology,
+            window.observation().getTopology(),
             changes.stream()
                 .filter(change -> change.reason() == null)
                 .flatMap(change -> change.links().stream()));
-    lifecycle.listImpairedLinks().forEach(links::set);
-    watchlist.listOpenAlarms().alarms().forEach(alarm -> links.set(alarm.link()));
+    window.lifecycle().listImpairedLinks().forEach(links::set);
+    window.watchlist().listOpenAlarms().alarms().forEach(alarm -> links.set(alarm.link()));
     return links;
   }
 
-  /** Returns the links whose slow flows the window attributes to their load. */
-  public static BitSet findCongestedLinks(Topology topology, Findings findings, Details details) {
+  private static BitSet findCongestedLinks(Topology topology, Findings findings, Details details) {
     return findLinks(
         topology,
         Stream.concat(
@@ -66,12 +123,9 @@ public record AssessmentInputs(RoutingView routing, FabricLoads loads, LinkState
    * A blackhole has no records either, but its bundle keeps sending on it. An idle cable is
    * therefore out of service only if its port is down, or if it is observed and impairs no flows.
    */
-  public static LinkStates describeStates(
-      Observation observation,
-      Lifecycle lifecycle,
-      Watchlist watchlist,
-      CableUse cables,
-      BitSet impairedLinks) {
+  private LinkStates describeStates() {
+    Observation observation = window.observation();
+    Lifecycle lifecycle = window.lifecycle();
     Topology topology = observation.getTopology();
     BitSet unobservedLinks = new BitSet();
     observation
@@ -82,10 +136,14 @@ public record AssessmentInputs(RoutingView routing, FabricLoads loads, LinkState
         link ->
             topology.isRedundantLink(link)
                 && (unobservedLinks.get(link)
-                    ? watchlist.describePorts(link, topology).isDown()
+                    ? window.watchlist().describePorts(link, topology).isDown()
                     : (cables.isIdle(link) || lifecycle.isOutOfService(link))
                         && !lifecycle.hasRecentlyHarmedFlows(
                             link, DrainObserver.MIN_QUIET_WINDOW_COUNT));
-    return new LinkStates(impairedLinks, unobservedLinks, isOutOfService, cables::findProof);
+    return new LinkStates(
+        impairedLinks,
+        unobservedLinks,
+        isOutOfService,
+        link -> cables.findProof(link, cable -> getLoads().getLatestUtilization(2 * cable) > 0));
   }
 }

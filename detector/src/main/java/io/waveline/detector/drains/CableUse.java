@@ -8,6 +8,7 @@ import io.waveline.drain.state.DrainObservation.Service;
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 
 /**
  * What one window shows of the cables of bundles and of multihomed hosts, whose state no route has.
@@ -20,7 +21,6 @@ public final class CableUse {
   /** The records of that sibling from which the lack of any is no chance. */
   private static final double MIN_ACTIVE_COUNT = 8;
 
-  private final Observation observation;
   private final Topology topology;
   private final BitSet upLinks;
 
@@ -29,7 +29,6 @@ public final class CableUse {
 
   /** {@code upLinks} are those whose port counters of this window show a working port. */
   public CableUse(Observation observation, CounterMap statistics, BitSet upLinks) {
-    this.observation = observation;
     this.upLinks = upLinks;
     topology = observation.getTopology();
     recordCounts = new long[topology.hasCableChoices() ? topology.getDirectedLinkCount() : 0];
@@ -66,20 +65,19 @@ public final class CableUse {
         && !(topology.isHostLink(link) && upLinks.get(link));
   }
 
-  /** Requires a redundant {@code link}. */
-  Proof findProof(int link) {
+  /** Requires a redundant {@code link}. {@code hasLoad} selects the cables with traced load. */
+  Proof findProof(int link, IntPredicate hasLoad) {
     if (upLinks.get(link) || observeService(link) == Service.IN_SERVICE) {
       return Proof.CABLE;
     }
-    return findMaxCount(link, 0) + findMaxCount(link, 1) == 0 && isUsedBundle(link)
+    return findMaxCount(link, 0) + findMaxCount(link, 1) == 0 && isUsedBundle(link, hasLoad)
         ? Proof.BUNDLE
         : Proof.NONE;
   }
 
-  private boolean isUsedBundle(int link) {
+  private boolean isUsedBundle(int link, IntPredicate hasLoad) {
     return isBundleMember(link)
-        && Arrays.stream(topology.listRedundantLinks(link))
-            .anyMatch(cable -> observation.counts().getLoadBytes(2 * cable) > 0);
+        && Arrays.stream(topology.listRedundantLinks(link)).anyMatch(hasLoad);
   }
 
   private boolean isBundleMember(int link) {

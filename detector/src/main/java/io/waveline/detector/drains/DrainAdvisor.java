@@ -34,15 +34,17 @@ public final class DrainAdvisor {
       WorkBudget workBudget) {
     Topology topology = context.topology();
     OperationBudget budget = new OperationBudget(workBudget.getRemainingCount(Stage.DRAIN_ADVICE));
-    DrainAssessor assessor = inputs.createAssessor(budget);
     List<String> ids = new ArrayList<>();
     links.stream().filter(DrainAdvisor::needsAdvice).forEach(link -> ids.add(link.link()));
     Collections.rotate(ids, Math.floorMod(context.startMs() / Windows.LENGTH_MS, ids.size() + 1));
     ids.addAll(
         0,
         changes.stream().filter(change -> change.reason() == null).map(AlarmChange::link).toList());
-    for (String id : ids) {
-      adviceByLink.computeIfAbsent(id, _ -> assessor.assessDrain(topology.findLink(id)));
+    if (!ids.isEmpty()) {
+      DrainAssessor assessor = inputs.createAssessor(budget);
+      for (String id : ids) {
+        adviceByLink.computeIfAbsent(id, _ -> assessor.assessDrain(topology.findLink(id)));
+      }
     }
     workBudget.spendOperations(Stage.DRAIN_ADVICE, budget.getSpentCount());
     workBudget.addDeferredTasks(

@@ -130,7 +130,7 @@ public final class DrainObserver {
             .filter(event -> !inputs.isNamed(event.link))
             .filter(
                 event ->
-                    (inputs.loads().isCongested(event.link)
+                    (inputs.isCongested(event.link)
                             && (isReturned || topology.isHostLink(event.link)))
                         || (topology.isHostLink(event.link)
                             && event.link != link

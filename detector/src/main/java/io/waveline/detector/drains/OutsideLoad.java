@@ -8,12 +8,17 @@ import static io.waveline.detector.rounds.OutsideTraffic.TO_HOSTS;
 import static io.waveline.detector.rounds.OutsideTraffic.TRANSIT;
 
 import io.waveline.common.BinaryReader;
+import io.waveline.detector.observation.OutsideFlows;
+import io.waveline.detector.observation.PathlessLoad;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.Statistic;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -55,7 +60,18 @@ public final class OutsideLoad {
     }
   }
 
-  public void addWindow(CounterMap statistics, Topology topology, boolean isComplete) {
+  /** Adds the count round's flows with an address outside the inventory, and returns their load. */
+  public OutsideFlows addFlows(RoutingView routing, CounterMap statistics, boolean isComplete) {
+    Topology topology = routing.getTopology();
+    addWindow(statistics, topology, isComplete);
+    return new OutsideFlows(
+        routing,
+        statistics,
+        new PathlessLoad(
+            routing, estimateBytes(topology, false, false), estimateBytes(topology, true, false)));
+  }
+
+  private void addWindow(CounterMap statistics, Topology topology, boolean isComplete) {
     statistics.forEachCounter(
         Statistic.OUTSIDE_LOAD_KIB,
         (index, kibibytes) -> {
@@ -81,31 +97,30 @@ public final class OutsideLoad {
    * isDownward} receives from it. Hosts' flows are assumed to leave where their replies enter. With
    * {@code includesMeans}, the result is at least the usual load.
    */
-  public double[] estimateBytes(Topology topology, boolean isDownward, boolean includesMeans) {
-    double[][] rows = new double[topology.getSwitchCount()][KIND_COUNT];
-    double[] totals = new double[KIND_COUNT];
-    float[] emptyRow = new float[KIND_COUNT];
-    for (int device = 0; device < rows.length; device++) {
-      float[] mean =
-          includesMeans ? means.getOrDefault(topology.getDeviceName(device), emptyRow) : emptyRow;
-      float[] row = latest.getOrDefault(topology.getDeviceName(device), emptyRow);
-      for (int column = 0; column < KIND_COUNT; column++) {
-        rows[device][column] = Math.max(mean[column], row[column]);
-        totals[column] += rows[device][column];
-      }
+  double[] estimateBytes(Topology topology, boolean isDownward, boolean includesMeans) {
+    Map<Integer, double[]> rows = new TreeMap<>();
+    for (Map<String, float[]> source : includesMeans ? List.of(latest, means) : List.of(latest)) {
+      source.forEach(
+          (name, values) -> {
+            double[] row =
+                rows.computeIfAbsent(topology.findDevice(name), _ -> new double[KIND_COUNT]);
+            Arrays.setAll(row, column -> Math.max(row[column], values[column]));
+          });
     }
+    rows.keySet().removeIf(topology::isHost);
+    double[] totals = new double[KIND_COUNT];
+    rows.values().forEach(row -> Arrays.setAll(totals, column -> totals[column] + row[column]));
     double leavingRatio =
         Math.min(
             1 / MIN_REVERSE_SHARE,
             totals[FROM_HOSTS.getColumn()] / Math.max(1, totals[ENTERING.getColumn()]));
-    double[] bytes = new double[rows.length];
-    for (int device = 0; device < rows.length; device++) {
-      double[] row = rows[device];
-      bytes[device] =
-          row[TRANSIT.getColumn()]
-              + row[(isDownward ? TO_HOSTS : FROM_HOSTS).getColumn()]
-              + row[ENTERING.getColumn()] * (isDownward ? leavingRatio : 1);
-    }
+    double[] bytes = new double[topology.getSwitchCount()];
+    rows.forEach(
+        (device, row) ->
+            bytes[device] =
+                row[TRANSIT.getColumn()]
+                    + row[(isDownward ? TO_HOSTS : FROM_HOSTS).getColumn()]
+                    + row[ENTERING.getColumn()] * (isDownward ? leavingRatio : 1));
     return bytes;
   }
 

@@ -1,99 +1,171 @@
 package io.waveline.detector.drains;
 
 import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
 import io.waveline.detector.baseline.FabricRates;
+import io.waveline.detector.partition.IndexRange;
+import io.waveline.detector.partition.LinkRange;
+import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
-import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Map;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 
 /**
- * The traffic of racks and busy hosts in each window of the last two minutes, and the mean traffic
- * of the links between switches. A switch that exports in bursts shows little load in most windows.
- * The baselines discount its bursts as surges, and learn nothing from packet samples, so the links
- * also have a long-term mean that keeps their load from before a fault.
+ * The load history of a pod or of a whole topology: the traffic of racks and busy hosts in each
+ * window of the last two minutes, and the mean traffic of the links between switches. A switch that
+ * exports in bursts shows little load in most windows. The baselines discount its bursts as surges,
+ * and learn nothing from packet samples, so the links also have a long-term mean that keeps their
+ * load from before a fault.
+ *
+ * <p>Each switch and link counts the windows in which it was observed. What a new cluster, a lost
+ * section or a topology change adds starts without any, and is not taken for idle.
  */
 public final class RecentLoads {
-  private static final Section SECTION = new Section("recent_loads", 2);
+  static final int MAX_WINDOW_COUNT = 24;
+
+  private static final Section SECTION = new Section("recent_loads", 3);
   private static final int FIRST_VERSION_WITH_LONG_TERM_MEANS = 2;
-  private static final int MAX_WINDOW_COUNT = 24;
+  private static final int FIRST_VERSION_WITH_OBSERVED_COUNTS = 3;
   private static final int MIN_SPAN_WINDOW_COUNT = MAX_WINDOW_COUNT / 2;
 
-  /** The load is unknown until this many windows have been added, as in the detector's warm-up. */
-  private static final int MIN_WINDOW_COUNT = 5;
+  /** The age of a link until its first complete window without a fault nearby. */
+  private static final short UNOBSERVED_AGE = -1;
 
-  /** The age of a link that a topology change added, until its first window without a fault. */
-  private static final short ADDED_LINK_AGE = -1;
+  private final IndexRange switches;
+  private final IndexRange switchLinks;
 
   /** By device: Gbit/s as float16, at twice the age of the window, plus 1 if it receives them. */
-  private final Map<Integer, short[]> ratesByDevice = new TreeMap<>();
+  private final NavigableMap<Integer, short[]> ratesByDevice = new TreeMap<>();
 
-  /** By directed link, from the first between switches on: Gbit/s as float16. */
-  private short[] linkMeans;
+  /** By directed link of {@link #switchLinks}: Gbit/s as float16. */
+  private final short[] linkMeans;
 
   /** Like {@link #linkMeans}, but with the memory of a baseline. */
-  private short[] longTermMeans;
+  private final short[] longTermMeans;
 
   /** The windows in each of {@link #longTermMeans}, up to that memory. */
-  private short[] longTermAges;
+  private final short[] longTermAges;
+
+  /** By switch: its consecutive windows without loss, until they reach the history's length. */
+  private final short[] observedCounts;
 
   private int windowCount;
 
-  /** A history that began without this section must see a whole export period first. */
-  private int minWindowCount = MIN_WINDOW_COUNT;
-
-  private RecentLoads(Topology topology) {
-    linkMeans = new short[topology.getDirectedLinkCount() - getFirstLink(topology)];
+  private RecentLoads(IndexRange switches, IndexRange switchLinks) {
+    this.switches = switches;
+    this.switchLinks = switchLinks;
+    linkMeans = new short[2 * switchLinks.size()];
     longTermMeans = new short[linkMeans.length];
     longTermAges = new short[linkMeans.length];
+    Arrays.fill(longTermAges, UNOBSERVED_AGE);
+    observedCounts = new short[switches.size()];
   }
 
-  private static int getFirstLink(Topology topology) {
-    return 2 * topology.getHostLinkCount();
+  private static RecentLoads createEmpty(Topology topology) {
+    return new RecentLoads(
+        new IndexRange(0, topology.getSwitchCount()),
+        new IndexRange(topology.getHostLinkCount(), topology.getLinkCount()));
   }
 
-  public static RecentLoads readFrom(Checkpoint checkpoint, WindowContext context) {
-    RecentLoads loads = new RecentLoads(context.previousTopology());
-    if (checkpoint.readAnyVersion(SECTION, loads::readRates).isEmpty()
-        && checkpoint.hasSections()) {
-      loads.minWindowCount = MAX_WINDOW_COUNT;
-    }
-    if (context.hasNewTopology()) {
-      loads.changeTopology(new TopologyChange(context.previousTopology(), context.topology()));
+  static RecentLoads readPod(Checkpoint checkpoint, LinkRange pod) {
+    RecentLoads loads = new RecentLoads(pod.switches(), pod.switchLinks());
+    return checkpoint.readAnyVersion(SECTION, loads::readColumns).orElse(loads);
+  }
+
+  /** Removes the history from a checkpoint without partitions, and returns it. */
+  public static RecentLoads extractFrom(Checkpoint whole, Topology topology) {
+    RecentLoads loads = createEmpty(topology);
+    whole.readAnyVersion(SECTION, loads::readColumns);
+    for (int version = 1; version <= SECTION.version(); version++) {
+      whole.removeSection(new Section(SECTION.name(), version));
     }
     return loads;
   }
 
-  private void changeTopology(TopologyChange change) {
-    TopologyChange.replaceKeys(ratesByDevice, change::mapDevice);
-    linkMeans = mapLinkValues(linkMeans, change, (short) 0);
-    longTermMeans = mapLinkValues(longTermMeans, change, (short) 0);
-    longTermAges = mapLinkValues(longTermAges, change, ADDED_LINK_AGE);
+  public static RecentLoads joinPods(List<Checkpoint> checkpoints, Topology topology) {
+    RecentLoads loads = createEmpty(topology);
+    List<LinkRange> pods = PartitionLayout.of(topology).getPods();
+    for (int index = 0; index < pods.size(); index++) {
+      loads.copyPod(readPod(checkpoints.get(index), pods.get(index)), pods.get(index), topology);
+    }
+    return loads;
   }
 
-  private static short[] mapLinkValues(
-      short[] values, TopologyChange change, short addedLinkValue) {
-    short[] mappedValues = new RecentLoads(change.current()).linkMeans;
-    Arrays.fill(mappedValues, addedLinkValue);
-    for (int index = 0; index < values.length; index++) {
-      int target = change.mapDirectedLink(getFirstLink(change.previous()) + index);
-      if (target >= getFirstLink(change.current())) {
-        mappedValues[target - getFirstLink(change.current())] = values[index];
+  /** Writes this history of all of {@code topology} to the {@code checkpoints} of its pods. */
+  public void writePods(List<Checkpoint> checkpoints, Topology topology) {
+    List<LinkRange> pods = PartitionLayout.of(topology).getPods();
+    for (int index = 0; index < pods.size(); index++) {
+      LinkRange pod = pods.get(index);
+      RecentLoads loads = new RecentLoads(pod.switches(), pod.switchLinks());
+      loads.copyPod(this, pod, topology);
+      loads.writeTo(checkpoints.get(index));
+    }
+  }
+
+  private void copyPod(RecentLoads source, LinkRange pod, Topology topology) {
+    windowCount = Math.max(windowCount, source.windowCount);
+    int from = source.getIndex(2 * pod.switchLinks().start());
+    int to = getIndex(2 * pod.switchLinks().start());
+    int length = 2 * pod.switchLinks().size();
+    System.arraycopy(source.linkMeans, from, linkMeans, to, length);
+    System.arraycopy(source.longTermMeans, from, longTermMeans, to, length);
+    System.arraycopy(source.longTermAges, from, longTermAges, to, length);
+    System.arraycopy(
+        source.observedCounts,
+        pod.switches().start() - source.switches.start(),
+        observedCounts,
+        pod.switches().start() - switches.start(),
+        pod.switches().size());
+    ratesByDevice.putAll(source.ratesByDevice.subMap(pod.switches().start(), pod.switches().end()));
+    if (pod.hostLinks().size() > 0) {
+      int firstHost = topology.getSourceDevice(2 * pod.hostLinks().start());
+      ratesByDevice.putAll(
+          source.ratesByDevice.subMap(firstHost, firstHost + pod.hostLinks().size()));
+    }
+  }
+
+  /** Requires the history of a whole topology, and returns that of the new one. */
+  public RecentLoads changeTopology(TopologyChange change) {
+    RecentLoads moved = createEmpty(change.current());
+    moved.windowCount = windowCount;
+    moved.ratesByDevice.putAll(TopologyChange.mapKeys(ratesByDevice, change::mapDevice));
+    for (int index = 0; index < linkMeans.length; index++) {
+      int target = moved.getIndex(change.mapDirectedLink(2 * switchLinks.start() + index));
+      if (target >= 0) {
+        moved.linkMeans[target] = linkMeans[index];
+        moved.longTermMeans[target] = longTermMeans[index];
+        moved.longTermAges[target] = longTermAges[index];
       }
     }
-    return mappedValues;
+    for (int device = 0; device < observedCounts.length; device++) {
+      if (change.mapSwitch(device) >= 0) {
+        moved.observedCounts[change.mapSwitch(device)] = observedCounts[device];
+      }
+    }
+    return moved;
   }
 
-  private RecentLoads readRates(BinaryReader reader, int version) {
+  private int getIndex(int directedLink) {
+    return directedLink - 2 * switchLinks.start();
+  }
+
+  private RecentLoads readColumns(BinaryReader reader, int version) {
     windowCount = reader.readVarInt();
-    minWindowCount = reader.readVarInt();
+    if (version >= FIRST_VERSION_WITH_OBSERVED_COUNTS) {
+      Codecs.readShorts(reader, observedCounts);
+    } else {
+      // Earlier versions stored here the windows that the whole history had to wait for.
+      reader.readVarInt();
+      Arrays.fill(observedCounts, (short) windowCount);
+    }
     Codecs.readShorts(reader, linkMeans);
     if (version >= FIRST_VERSION_WITH_LONG_TERM_MEANS) {
       Codecs.readShorts(reader, longTermMeans);
@@ -106,18 +178,17 @@ public final class RecentLoads {
   }
 
   public void writeTo(Checkpoint checkpoint) {
-    checkpoint.writeSection(
-        SECTION,
-        writer -> {
-          Codecs.writeShorts(
-              writer.writeVarLong(windowCount).writeVarLong(minWindowCount), linkMeans);
-          Codecs.writeShorts(writer, longTermMeans);
-          Codecs.writeShorts(writer, longTermAges);
-          writer.writeList(
-              ratesByDevice.entrySet(),
-              (entry, _) ->
-                  Codecs.writeShorts(writer.writeVarLong(entry.getKey()), entry.getValue()));
-        });
+    checkpoint.writeSection(SECTION, this::writeColumns);
+  }
+
+  private void writeColumns(BinaryWriter writer) {
+    Codecs.writeShorts(writer.writeVarLong(windowCount), observedCounts);
+    Codecs.writeShorts(writer, linkMeans);
+    Codecs.writeShorts(writer, longTermMeans);
+    Codecs.writeShorts(writer, longTermAges);
+    writer.writeList(
+        ratesByDevice.entrySet(),
+        (entry, _) -> Codecs.writeShorts(writer.writeVarLong(entry.getKey()), entry.getValue()));
   }
 
   /**
@@ -126,19 +197,16 @@ public final class RecentLoads {
    *
    * @param suppressedLinks the links whose traffic a fault may suppress. Their long-term means stay
    */
-  void startWindow(
-      Topology topology,
-      boolean isComplete,
-      BitSet suppressedLinks,
-      IntToDoubleFunction getLinkGbps) {
+  void startWindow(boolean isComplete, BitSet suppressedLinks, IntToDoubleFunction getLinkGbps) {
     windowCount = Math.min(MAX_WINDOW_COUNT, windowCount + 1);
     for (int index = 0; index < linkMeans.length; index++) {
+      int directedLink = 2 * switchLinks.start() + index;
       double mean = Float.float16ToFloat(linkMeans[index]);
-      double gbps = getLinkGbps.applyAsDouble(getFirstLink(topology) + index);
+      double gbps = getLinkGbps.applyAsDouble(directedLink);
       double changeGbps = isComplete ? gbps - mean : Math.max(0, gbps - mean);
       linkMeans[index] =
           encodeRate(mean + changeGbps / Math.min(windowCount, MIN_SPAN_WINDOW_COUNT));
-      if (isComplete && !suppressedLinks.get((getFirstLink(topology) + index) >> 1)) {
+      if (isComplete && !suppressedLinks.get(directedLink >> 1)) {
         updateLongTermMean(index, gbps);
       }
     }
@@ -164,6 +232,18 @@ public final class RecentLoads {
     }
   }
 
+  /**
+   * Counts the latest window for the switch {@code device}, and returns its count. Lost records may
+   * be the only burst so far, so they restart a count that is not full.
+   */
+  int countObservedWindow(int device, boolean hasLostRecords) {
+    int index = device - switches.start();
+    if (observedCounts[index] < MAX_WINDOW_COUNT) {
+      observedCounts[index] = (short) (hasLostRecords ? 0 : observedCounts[index] + 1);
+    }
+    return observedCounts[index];
+  }
+
   /** {@code direction} is 0 for what {@code device} sends, and 1 for what it receives. */
   void raiseLatestGbps(int device, int direction, double gbps) {
     short[] rates = getRates(device);
@@ -174,23 +254,16 @@ public final class RecentLoads {
     return Float.floatToFloat16((float) Math.clamp(gbps, 0, 65_000));
   }
 
-  /** Returns the higher of the link's two means, or 0 for a host's link. */
-  double getLinkMeanGbps(Topology topology, int directedLink) {
-    int index = directedLink - getFirstLink(topology);
-    return index < 0
-        ? 0
-        : Math.max(
-            Float.float16ToFloat(linkMeans[index]), Float.float16ToFloat(longTermMeans[index]));
+  /** Returns the higher of the two means of a link between switches. */
+  double getLinkMeanGbps(int directedLink) {
+    int index = getIndex(directedLink);
+    return Math.max(
+        Float.float16ToFloat(linkMeans[index]), Float.float16ToFloat(longTermMeans[index]));
   }
 
-  /** Returns whether a fault may have suppressed the link's traffic ever since it was added. */
-  boolean isAddedDuringFault(Topology topology, int link) {
-    int index = 2 * link - getFirstLink(topology);
-    return index >= 0 && longTermAges[index] == ADDED_LINK_AGE;
-  }
-
-  boolean isKnown() {
-    return windowCount >= minWindowCount;
+  /** Returns whether a link between switches has had a window in which no fault suppressed it. */
+  boolean isObserved(int link) {
+    return longTermAges[getIndex(2 * link)] != UNOBSERVED_AGE;
   }
 
   /**

@@ -36,7 +36,7 @@ public final class RequestAssessor {
   public RequestAssessor(AssessmentInputs inputs, IntPredicate isPositionUnverified) {
     this.inputs = inputs;
     this.isPositionUnverified = isPositionUnverified;
-    topology = inputs.routing().getTopology();
+    topology = inputs.getRouting().getTopology();
   }
 
   /** The drains that are counted so far. */
@@ -89,7 +89,7 @@ public final class RequestAssessor {
       boolean isAwaitingExport = advice.result() == Advice.Result.AWAITING_EXPORT;
       if ((advice.isSafe() || isAwaitingExport)
           && inputs.isNamed(link)
-          && inputs.routing().isRoutedEitherWay(link)
+          && inputs.getRouting().isRoutedEitherWay(link)
           && isPositionUnverified.test(link)) {
         return new Safety(
             false,
@@ -98,7 +98,7 @@ public final class RequestAssessor {
       return new Safety(
           advice.isSafe(),
           advice.reason(),
-          advice.isConclusive() && inputs.loads().isKnown(link),
+          advice.isConclusive() && inputs.getLoads().isKnown(link),
           isAwaitingExport ? true : null);
     }
 

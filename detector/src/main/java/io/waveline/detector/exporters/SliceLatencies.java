@@ -16,6 +16,9 @@ import java.util.BitSet;
  * longer, so a few slow exporters delay only their own links. Immutable.
  */
 public final class SliceLatencies {
+  /** The load of a switch with a longer active timeout is unknown. */
+  public static final int MAX_SUPPORTED_TIMEOUT_SECONDS = MAX_TIMEOUT_SECONDS;
+
   private static final int PRIOR_DELAY_MS = 1500;
 
   /** Delays vary, so the wait covers more than their mean. */

@@ -2,6 +2,7 @@ package io.waveline.detector.links;
 
 import io.waveline.detector.baseline.RemovedBaselines;
 import io.waveline.detector.diagnostics.PodDiagnostics;
+import io.waveline.detector.drains.RecentLoads;
 import io.waveline.detector.partition.LinkRange;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.rounds.RangeIndex;
@@ -24,6 +25,7 @@ public final class LinkCheckpoints {
     LinkState.UNPARTITIONED_SECTIONS.forEach(whole::removeSection);
     List<Checkpoint> pods = createPodCheckpoints(state, topology, whole.getEndMs());
     PodDiagnostics.splitSections(whole, pods, topology);
+    RecentLoads.extractFrom(whole, topology).writePods(pods, topology);
     return pods;
   }
 
@@ -39,7 +41,9 @@ public final class LinkCheckpoints {
     LinkState moved = state.changeTopology(previous, current, removed, timeMs);
     central.writeSection(REMOVED, removed::writeTo);
     List<Checkpoint> movedPods = createPodCheckpoints(moved, current, central.getEndMs());
-    PodDiagnostics.changeTopology(pods, movedPods, new TopologyChange(previous, current));
+    TopologyChange change = new TopologyChange(previous, current);
+    PodDiagnostics.changeTopology(pods, movedPods, change);
+    RecentLoads.joinPods(pods, previous).changeTopology(change).writePods(movedPods, current);
     return movedPods;
   }
 
@@ -55,6 +59,7 @@ public final class LinkCheckpoints {
   public static void joinSections(Checkpoint whole, List<Checkpoint> pods, Topology topology) {
     joinAndLearn(whole, pods, topology).writeTo(whole);
     PodDiagnostics.joinSections(whole, pods, topology);
+    RecentLoads.joinPods(pods, topology).writeTo(whole);
   }
 
   /**

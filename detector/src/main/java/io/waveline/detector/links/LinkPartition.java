@@ -7,6 +7,7 @@ import io.waveline.detector.baseline.ExcessRates;
 import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.baseline.NullModel;
 import io.waveline.detector.diagnostics.DiagnosticsPass;
+import io.waveline.detector.drains.LoadPass;
 import io.waveline.detector.observation.Capacities;
 import io.waveline.detector.observation.LinkPass;
 import io.waveline.detector.observation.LinkView;
@@ -61,7 +62,7 @@ public final class LinkPartition implements Partition {
     pods = layout.getPods().subList(podIndexes.start(), podIndexes.end());
     previousCheckpoints = podCheckpoints;
     state = LinkState.joinPods(links, pods, podCheckpoints);
-    passes = List.of(new DiagnosticsPass(pods, podCheckpoints));
+    passes = List.of(new DiagnosticsPass(pods, podCheckpoints), new LoadPass(pods, podCheckpoints));
   }
 
   @Override

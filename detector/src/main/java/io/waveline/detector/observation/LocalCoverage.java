@@ -91,7 +91,8 @@ public final class LocalCoverage {
         : topology.getSourceDevice(2 * link);
   }
 
-  private double getCoverage(int device) {
+  /** Returns the coverage of the exporters at or below the switch {@code device}. */
+  public double getCoverage(int device) {
     return isLossless || missing[device] == 0
         ? 1
         : counted[device] / (counted[device] + missing[device]);

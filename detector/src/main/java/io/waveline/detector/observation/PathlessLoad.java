@@ -61,21 +61,39 @@ public final class PathlessLoad {
     if (subtreeBytes[0][device] + subtreeBytes[1][device] == 0) {
       return;
     }
-    int upperTier = topology.getTier(device) + 1;
-    int[] routedLinks = routing.listRoutedLinks(device, upperTier);
-    // The load shows that a switch forwards, even if the feed states no route of it.
-    int[] uplinks =
-        routedLinks.length > 0
-            ? routedLinks
-            : topology
-                .listEgressLinks(device)
-                .filter(link -> topology.getTier(topology.getTargetDevice(link)) == upperTier)
-                .toArray();
-    for (int uplink : uplinks) {
-      double share = routedLinks.length > 0 ? computeShare(uplink) : 1.0 / uplinks.length;
+    int[] uplinks = listUplinks(routing, device);
+    double[] shares = computeShares(routing, uplinks);
+    for (int index = 0; index < uplinks.length; index++) {
       for (double[] bytes : subtreeBytes) {
-        bytes[topology.getTargetDevice(uplink)] += bytes[device] * share;
+        bytes[topology.getTargetDevice(uplinks[index])] += bytes[device] * shares[index];
       }
     }
+  }
+
+  /** Returns the routed uplinks, or all of them if the feed states no route of {@code device}. */
+  public static int[] listUplinks(RoutingView routing, int device) {
+    Topology topology = routing.getTopology();
+    int upperTier = topology.getTier(device) + 1;
+    int[] routedLinks = routing.listRoutedLinks(device, upperTier);
+    return routedLinks.length > 0
+        ? routedLinks
+        : topology
+            .listEgressLinks(device)
+            .filter(link -> topology.getTier(topology.getTargetDevice(link)) == upperTier)
+            .toArray();
+  }
+
+  /** Returns the share of each of {@link #listUplinks} in the traffic of their switch. */
+  public static double[] computeShares(RoutingView routing, int[] uplinks) {
+    Topology topology = routing.getTopology();
+    int nextHopCount = 0;
+    for (int link : uplinks) {
+      nextHopCount += topology.getBundles().getLeader(link) == link ? 1 : 0;
+    }
+    double[] shares = new double[uplinks.length];
+    for (int index = 0; index < uplinks.length; index++) {
+      shares[index] = 1.0 / nextHopCount / topology.getBundles().expandLink(uplinks[index]).length;
+    }
+    return shares;
   }
 }

@@ -1,11 +1,13 @@
 package io.waveline.detector.rounds;
 
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
  * The load on the uplinks of a rack switch that only other switches export, where the addresses do
  * not determine that switch. The counters are those of {@link Statistic#ASSUMED_UNEXPORTED_KIB} and
- * {@link Statistic#MAX_UNEXPORTED_KIB}.
+ * {@link Statistic#MAX_UNEXPORTED_KIB}. Those of an upper switch have the load that may be that of
+ * any such rack switch below it.
  */
 public final class UnexportedLoad {
   /** Follows the metering points of {@link OutsideTraffic}. Each of these flows counts once. */
@@ -21,6 +23,15 @@ public final class UnexportedLoad {
    */
   public static int getCounterIndex(int device, int direction, int column) {
     return (2 * device + direction) * (KNOWN_HOSTS_COLUMN + 1) + column;
+  }
+
+  /** Returns the switches for which {@link #computeExcessBytes} can be positive. */
+  public static BitSet findSwitches(CounterMap statistics) {
+    BitSet switches = new BitSet();
+    statistics.forEachCounter(
+        Statistic.MAX_UNEXPORTED_KIB,
+        (index, _) -> switches.set(index / (2 * (KNOWN_HOSTS_COLUMN + 1))));
+    return switches;
   }
 
   /** Returns the most bytes that {@code device} may have beyond those that other counts give it. */

@@ -52,13 +52,21 @@ final class UnexportedLoadScan {
     counts.forEach((long key, long count) -> statistics.add(key, count));
   }
 
-  /** Only the exporter's interface shows the rack switch that an outside address is behind. */
+  /** Without the exporter's interface, an outside address may be behind any rack below it. */
   private void addOutsideEnd(int row, int direction, int ifindex) {
+    int exporter = chunks.exporters[row];
     int neighbor = findNeighbor(row, ifindex);
     if (neighbor != Topology.NONE
         && topology.getTier(neighbor) == 1
         && !layout.isExporting(neighbor)) {
       addLoad(row, MAX_UNEXPORTED_KIB, neighbor, direction, traits.getLoadKibibytes(row));
+    } else if (neighbor == Topology.NONE
+        && exporter != Topology.NONE
+        && topology.getTier(exporter) > 1) {
+      int column = OutsideScan.findMeteringPoint(topology, chunks, row, exporter);
+      counts.addTo(
+          MAX_UNEXPORTED_KIB.getKey(UnexportedLoad.getCounterIndex(exporter, direction, column)),
+          traits.getLoadKibibytes(row));
     }
   }
 

@@ -51,12 +51,16 @@ final class DrainReporter {
     this.attempt = attempt;
   }
 
-  /** Reads the drains now, and returns work for another thread that follows the window's step. */
+  /**
+   * Tells {@code analysis} the present drains, and returns work for another thread that follows the
+   * window's step.
+   */
   Supplier<CommitPart> prepareCommitPart(long endMs, DrainAnalysis analysis) {
     DrainLog log = services.state().getDrains();
     List<DrainQuery> queries = log.listQueries(endMs);
     WindowMaintenance scheduled = log.selectScheduledMaintenance(endMs);
     boolean supportsReports = log.supportsReports();
+    analysis.expectDrains(queries, scheduled);
     return () -> {
       try {
         return new CommitPart(
