@@ -91,7 +91,7 @@ class LinkPartitionsTest {
     Path scenario =
         Files.writeString(directory.resolve("scenario.yaml"), SCENARIO.formatted(fabricOptions));
     Simulation simulation = new Simulation(ScenarioLoader.load(scenario.toString(), 1, Map.of()));
-    Map<Long, BinaryWriter> batches = readBatches(simulation);
+    Map<Long, BinaryWriter> batches = SimulatedBatches.readBatches(simulation);
     byte[] checkpoint = {};
     int alarmChangeCount = 0;
 
@@ -234,23 +234,5 @@ class LinkPartitionsTest {
     return context.startMs() == contexts.get(EMPTY_WINDOW).startMs()
         ? List.of()
         : List.of(batches.get(context.startMs()).toByteArray());
-  }
-
-  private static Map<Long, BinaryWriter> readBatches(Simulation simulation) throws IOException {
-    Map<Long, BinaryWriter> batches = new TreeMap<>();
-    try (MessageFeed feed =
-        FeedAnalysis.createFeed(
-            simulation.openSource(),
-            AdmissionSettings.DEFAULTS,
-            message ->
-                message.writeTo(
-                    batches.computeIfAbsent(
-                        Windows.getStartMs(message.getExportTimeMs()), _ -> new BinaryWriter())),
-            1)) {
-      while (feed.advance()) {
-        // The sink collects the messages.
-      }
-    }
-    return batches;
   }
 }
