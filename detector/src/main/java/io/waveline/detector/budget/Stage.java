@@ -17,8 +17,8 @@ public enum Stage {
   SIBLINGS(100_000_000),
   /** The flows that are added to the samples of suspects. */
   SAMPLES(100_000_000),
-  /** The suspects whose location is checked and decided. They are decided on one thread. */
-  DECISIONS(100_000_000),
+  /** The suspects whose location is checked and decided. About a fifth runs on one thread. */
+  DECISIONS(200_000_000),
   /** The fits of competing causes to the samples. */
   ATTRIBUTION(400_000_000),
   /** The links whose missing traffic or missing share of a bundle is located. */

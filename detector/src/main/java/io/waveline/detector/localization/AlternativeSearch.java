@@ -10,8 +10,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** Finds the links that could carry most of a candidate's slow flows. Any thread may call it. */
@@ -29,9 +27,7 @@ final class AlternativeSearch {
 
   private final Int2ObjectMap<WindowEvidence> evidenceByLink;
   private final Observation observation;
-
-  /** A tracer has caches, which never change its results. */
-  private final Map<Thread, PossiblePaths> pathsByThread = new ConcurrentHashMap<>();
+  private final PossiblePaths paths;
 
   /**
    * A candidate that could carry {@code share} of another one's slow flows.
@@ -54,6 +50,7 @@ final class AlternativeSearch {
   AlternativeSearch(Int2ObjectMap<WindowEvidence> evidenceByLink, Observation observation) {
     this.evidenceByLink = evidenceByLink;
     this.observation = observation;
+    paths = createPaths(observation);
   }
 
   /** Returns the operations of {@link #findAlternatives}, and of storing a comparison with each. */
@@ -143,12 +140,10 @@ final class AlternativeSearch {
     return IntStream.concat(
             shares.keySet().intStream().filter(link -> shares.get(link) >= UNWATCHED_SHARE),
             searchesPaths(evidence)
-                ? pathsByThread
-                    .computeIfAbsent(Thread.currentThread(), _ -> createPaths())
-                    .findUncertainLinks(
-                        PossiblePaths.sampleSlowMembers(evidence),
-                        PossiblePaths::listKnownHops,
-                        UNWATCHED_SHARE)
+                ? paths.findUncertainLinks(
+                    PossiblePaths.sampleSlowMembers(evidence),
+                    PossiblePaths::listKnownHops,
+                    UNWATCHED_SHARE)
                 : IntStream.empty())
         .filter(link -> !evidenceByLink.containsKey(link))
         .sorted()
@@ -157,7 +152,7 @@ final class AlternativeSearch {
   }
 
   /** The unknown switch of a multihomed host leaves one path from each, if the hashes are known. */
-  private PossiblePaths createPaths() {
+  private static PossiblePaths createPaths(Observation observation) {
     RoutingView routing = observation.context().routing();
     return observation.getTopology().hasMultihomedHosts()
         ? PossiblePaths.createWithHashes(routing, observation.distrustedSwitches())

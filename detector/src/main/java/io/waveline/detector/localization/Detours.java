@@ -33,26 +33,21 @@ final class Detours {
 
   private final RoutingView routing;
   private final Topology topology;
-  private final BitSet distrustedSwitches;
+  private final PossiblePaths paths;
   private final IntPredicate isUnconfirmedUplink;
 
   /** The data or the ACKs of a slow flow. */
   private record PathSegment(FlowKey key, Member member) {}
 
-  Detours(RoutingView routing, BitSet distrustedSwitches, IntPredicate isUnconfirmedUplink) {
-    this.distrustedSwitches = distrustedSwitches;
+  Detours(RoutingView routing, PossiblePaths paths, IntPredicate isUnconfirmedUplink) {
+    this.paths = paths;
     this.routing = routing;
     this.isUnconfirmedUplink = isUnconfirmedUplink;
     topology = routing.getTopology();
   }
 
-  /**
-   * Returns those of {@code faultyLinks} that a detour gives the slow flows of {@code evidence}.
-   */
-  IntStream findReachedLinks(WindowEvidence evidence, int[] faultyLinks) {
-    if (faultyLinks.length == 0) {
-      return IntStream.empty();
-    }
+  /** Returns the links that pass {@code isTested}, and that a detour gives the slow flows. */
+  IntStream findReachedLinks(WindowEvidence evidence, IntPredicate isTested) {
     IntSet hashes = new IntOpenHashSet();
     List<Member> members =
         evidence.members.stream()
@@ -65,11 +60,11 @@ final class Detours {
         .filter(entry -> 2 * entry.getValue().size() > members.size())
         .flatMapToInt(
             entry ->
-                testSwitch(evidence.link, entry.getKey(), entry.getValue(), members, faultyLinks));
+                testSwitch(evidence.link, entry.getKey(), entry.getValue(), members, isTested));
   }
 
   private Map<Integer, List<PathSegment>> groupBySwitch(List<Member> members) {
-    Tracer tracer = new Tracer(routing, distrustedSwitches);
+    Tracer tracer = paths.getHashingTracer();
     Map<Integer, List<PathSegment>> passagesBySwitch = new TreeMap<>();
     for (Member member : members) {
       FlowKey data = PossiblePaths.createKey(member.flow.record, topology);
@@ -93,12 +88,23 @@ final class Detours {
       int device,
       List<PathSegment> passages,
       List<Member> members,
-      int[] faultyLinks) {
-    BitSet distrusted = (BitSet) distrustedSwitches.clone();
+      IntPredicate isTested) {
+    BitSet distrusted = (BitSet) paths.distrustedSwitches.clone();
     distrusted.set(device);
     Tracer tracer = new Tracer(routing, distrusted);
     List<IntSet> reached =
         passages.stream().map(passage -> findReachableLinks(tracer, passage.key)).toList();
+    int[] testedLinks =
+        reached.stream()
+            .flatMapToInt(IntSet::intStream)
+            .filter(isTested)
+            .filter(link -> !isAttached(link, device))
+            .distinct()
+            .sorted()
+            .toArray();
+    if (testedLinks.length == 0) {
+      return IntStream.empty();
+    }
     List<IntSet> controls =
         passages.stream()
             .flatMap(
@@ -114,8 +120,7 @@ final class Detours {
                         .findFirst()
                         .stream())
             .toList();
-    return IntStream.of(faultyLinks)
-        .filter(link -> !isAttached(link, device))
+    return IntStream.of(testedLinks)
         .filter(
             link -> {
               double chance =

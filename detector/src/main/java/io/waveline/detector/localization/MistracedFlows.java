@@ -7,16 +7,18 @@ import io.waveline.fabric.forwarding.RoutingView;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the faults that a link's slow flows may have met off their traced paths. If a switch's seed
  * or routes are misstated, some flows that are traced over one of its uplinks take another. That
  * uplink then has a copy of any fault on their true paths, in its outgoing direction only.
  */
-record MistracedFlows(
-    Topology topology, RoutingView routing, PossiblePaths paths, IntPredicate isConfirmed) {
+final class MistracedFlows {
   /**
    * The share of the slow flows that must be able to reach the fault. The rest has other causes.
    */
@@ -30,37 +32,71 @@ record MistracedFlows(
 
   private static final double MAX_REMOTE_RATE_RATIO = 0.6;
 
-  IntStream findFaultyLinks(WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
-    int[] faultyLinks =
-        evidenceByLink.values().stream()
-            .filter(this::mayBeFaulty)
-            .mapToInt(other -> other.link)
-            .filter(link -> link != evidence.link && !topology.isHostLink(link))
-            .sorted()
-            .toArray();
-    return IntStream.concat(
-        new Detours(routing, paths.distrustedSwitches, this::isUnconfirmedUplink)
-            .findReachedLinks(evidence, faultyLinks),
-        findSimilarFaults(evidence, evidenceByLink));
+  private final Topology topology;
+  private final PossiblePaths paths;
+  private final IntPredicate isConfirmed;
+  private final Detours detours;
+
+  /** By candidate. No decision of the window changes an entry, so any thread may add one. */
+  private final Map<Integer, Reach> reachesByLink = new ConcurrentHashMap<>();
+
+  /**
+   * The selected causes that a candidate's slow flows may have met.
+   *
+   * @param detourLinks from {@link Detours}
+   * @param linksByDirection those that the flows could reach over other uplinks
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Reach(int[] detourLinks, int[][] linksByDirection) {}
+
+  MistracedFlows(RoutingView routing, PossiblePaths paths, IntPredicate isConfirmed) {
+    topology = routing.getTopology();
+    this.paths = paths;
+    this.isConfirmed = isConfirmed;
+    detours = new Detours(routing, paths, this::isUnconfirmedUplink);
   }
 
-  private IntStream findSimilarFaults(
-      WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
-    CandidateView candidate = evidence.candidate;
-    return IntStream.range(0, 2)
-        .filter(
-            direction ->
-                isUnconfirmedUplink(2 * candidate.getLink() + direction)
-                    && candidate.getLocation().isMainDirection(direction))
-        .flatMap(
-            direction ->
-                findReachableLinks(evidence, direction)
-                    .filter(link -> link != candidate.getLink())
-                    .mapToObj(evidenceByLink::get)
-                    .filter(Objects::nonNull)
-                    .filter(this::mayBeFaulty)
-                    .map(other -> other.candidate)
-                    .flatMapToInt(other -> listOrigins(candidate, direction, other)));
+  /** Traces the flows that {@link #findFaultyLinks} needs, which is most of its work. */
+  void traceFlows(WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
+    if (reachesByLink.containsKey(evidence.link)) {
+      return;
+    }
+    IntPredicate isOtherCause =
+        link -> {
+          WindowEvidence other = evidenceByLink.get(link);
+          return link != evidence.link && other != null && other.isSelected();
+        };
+    int[][] linksByDirection = new int[2][0];
+    for (int direction = 0; direction < 2; direction++) {
+      if (isUnconfirmedUplink(2 * evidence.link + direction)
+          && evidence.candidate.getLocation().isMainDirection(direction)) {
+        linksByDirection[direction] =
+            findReachableLinks(evidence, direction).filter(isOtherCause).toArray();
+      }
+    }
+    int[] detourLinks =
+        detours
+            .findReachedLinks(evidence, isOtherCause.and(link -> !topology.isHostLink(link)))
+            .toArray();
+    reachesByLink.put(evidence.link, new Reach(detourLinks, linksByDirection));
+  }
+
+  IntStream findFaultyLinks(WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
+    traceFlows(evidence, evidenceByLink);
+    Reach reach = Objects.requireNonNull(reachesByLink.get(evidence.link));
+    Function<int[], Stream<CandidateView>> listFaults =
+        links ->
+            IntStream.of(links)
+                .mapToObj(link -> Objects.requireNonNull(evidenceByLink.get(link)).candidate)
+                .filter(this::mayBeFaulty);
+    return IntStream.concat(
+        listFaults.apply(reach.detourLinks).mapToInt(CandidateView::getLink),
+        IntStream.range(0, 2)
+            .flatMap(
+                direction ->
+                    listFaults
+                        .apply(reach.linksByDirection[direction])
+                        .flatMapToInt(other -> listOrigins(evidence.candidate, direction, other))));
   }
 
   /** A sibling without an alarm may have a copy too, of a fault on any of the switch's uplinks. */
@@ -105,10 +141,8 @@ record MistracedFlows(
     return PossiblePaths.listGroupLinks(topology, uplink).map(link -> link >> 1);
   }
 
-  private boolean mayBeFaulty(WindowEvidence evidence) {
-    CandidateView candidate = evidence.candidate;
-    return evidence.isSelected()
-        && !candidate.isCongested()
+  private boolean mayBeFaulty(CandidateView candidate) {
+    return !candidate.isCongested()
         && candidate.getScore() >= Hypotheses.computeSuspectScore(topology);
   }
 }

@@ -31,6 +31,7 @@ public final class Positions {
   private final Topology topology;
   private final RoutingView routing;
   private final PossiblePaths paths;
+  private final MistracedFlows mistracedFlows;
   private final HostAttachments hosts;
   private final ReportedInterfaces interfaces;
   private final StaleIfindexes staleIfindexes;
@@ -57,6 +58,15 @@ public final class Positions {
     contradictedSwitches = ports.findContradictedSwitches();
     staleIfindexes = ports.staleIfindexes;
     this.refutedSwitches = refutedSwitches;
+    mistracedFlows = new MistracedFlows(routing, paths, this::isConfirmed);
+  }
+
+  /** Does the tracing of {@link #widenLocation} in advance. Any thread may call it. */
+  public void prepareLocation(
+      WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
+    if (!topology.isHostLink(evidence.link) && evidence.findLocation().isSingleLink()) {
+      mistracedFlows.traceFlows(evidence, evidenceByLink);
+    }
   }
 
   /**
@@ -88,8 +98,7 @@ public final class Positions {
       location =
           addLinks(
               location,
-              new MistracedFlows(topology, routing, paths, this::isConfirmed)
-                  .findFaultyLinks(evidence, evidenceByLink),
+              mistracedFlows.findFaultyLinks(evidence, evidenceByLink),
               "the slow flows would meet the same impairment on another link if a switch's hash or routes were misstated");
     }
     location =

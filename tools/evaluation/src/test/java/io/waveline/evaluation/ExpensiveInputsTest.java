@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.detector.budget.Stage;
-import io.waveline.detector.offline.FeedAnalysis;
 import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
-import io.waveline.flow.admission.AdmissionSettings;
-import io.waveline.flow.admission.MessageFeed;
 import io.waveline.simulator.SimulatedRouteFeed;
 import io.waveline.simulator.Simulation;
 import io.waveline.simulator.scenario.ScenarioLoader;
@@ -31,7 +28,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -107,7 +103,8 @@ class ExpensiveInputsTest {
       }
     }
 
-    assertThat(maxCounts.keySet()).containsAll(EnumSet.complementOf(EnumSet.of(Stage.DRAIN_ADVICE)));
+    assertThat(maxCounts.keySet())
+        .containsAll(EnumSet.complementOf(EnumSet.of(Stage.DRAIN_ADVICE)));
     assertThat(deferringStages).contains(Stage.ALTERNATIVES);
   }
 
