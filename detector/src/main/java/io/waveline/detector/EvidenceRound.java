@@ -31,6 +31,7 @@ import io.waveline.window.verdict.Findings;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The workers return the candidates' flows, and the partitions the rows that inference reads. The
@@ -104,7 +105,9 @@ final class EvidenceRound implements DetectorRound {
             observation.scans().droppedDirectedLinks().stream().map(link -> link >> 1))
         .addParallelLinks(prepared.links().comparedLinks().stream())
         .addLinks(observation.maskedLinks().stream())
-        .addLinks(prepared.slowHostLinks().stream())
+        .addLinks(prepared.listSlowHostLinks().stream())
+        .addLinks(state.attachments().listReadLinks(counted.statistics()))
+        .addLinks(headers.listCrossedLinks())
         .addLinks(scope.getDrains().listObservedLinks(counted.getTopology()));
   }
 
@@ -115,6 +118,18 @@ final class EvidenceRound implements DetectorRound {
     Round.EVIDENCE.requireSummaries(summaries);
     EvidenceSummary summary = EvidenceSummary.merge(summaries);
     SwitchSummary switches = SwitchSummary.merge(summaries);
+    LinkSelection portRows =
+        new LinkSelection(counted.getTopology())
+            .addLinks(switches.ports().listComparedLinks(counted.getTopology()));
+    Supplier<DetectorPhase> conclusion = () -> concludeWindow(summary, switches, replies);
+    return view.links().findAbsentLinks(portRows.getLinks()).isEmpty()
+        ? conclusion.get()
+        : new FetchRound(
+            scope.createRequest(new LinkRequest.Fetch(), portRows, null), view.links(), conclusion);
+  }
+
+  private ConcludedWindow concludeWindow(
+      EvidenceSummary summary, SwitchSummary switches, List<LinkReply> replies) {
     Topology topology = counted.getTopology();
     Watchlist watchlist = state.watchlist();
     state.hashes().fitModels(switches.labels(), topology);
