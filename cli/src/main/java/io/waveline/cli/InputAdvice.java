@@ -159,6 +159,11 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
               "%,d exporters send no two consecutive sequence numbers, so their coverage is uncertain",
               "%s",
               "If a load balancer spreads their datagrams, send all of them to Waveline. Otherwise update their firmware or select another export protocol.");
+      case LONG_PAUSES ->
+          new InputAdvice(
+              "%,d exporters stay silent for more than 12 s, so a window cannot wait for the sequence numbers that state their loss",
+              "%s paused for %2$.0f s",
+              "Let them send records, templates or counter samples at least every 10 s.");
       case DROPPED_SAMPLES ->
           new InputAdvice(
               "%,d sFlow agents report dropped samples in their drops counter",

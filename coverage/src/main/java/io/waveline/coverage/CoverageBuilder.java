@@ -1,6 +1,6 @@
 package io.waveline.coverage;
 
-import io.waveline.common.IpAddress;
+import io.waveline.coverage.CoveragePart.Exporter;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.window.MaintainedLinks;
@@ -11,38 +11,10 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** Sums the exporters' estimates into a window's coverage and exporter report. */
+/** Sums the exporters' results into a window's coverage and exporter report. */
 final class CoverageBuilder {
   private static final int MAX_LISTED_EXPORTERS = 100;
-
-  private record Entry(
-      IpAddress address, int device, long recordCount, long missingRecordCount, long silentMs) {}
-
-  /** The sum over one exporter's sources. */
-  private static final class Totals {
-    final IpAddress address;
-    int device;
-    long recordCount;
-    long droppedCount;
-    double measuredRecords;
-    double forecastRecords;
-    long silentMs = Long.MAX_VALUE;
-    boolean hasWorkingSource;
-    boolean isReporting;
-    boolean isLossy;
-    boolean hasConstantSequence;
-    boolean hasIrregularSequence;
-
-    Totals(IpAddress address) {
-      this.address = address;
-    }
-
-    boolean hidesLoss() {
-      return hasConstantSequence || hasIrregularSequence;
-    }
-  }
 
   private final Topology topology;
   private final MaintainedLinks maintained;
@@ -51,12 +23,9 @@ final class CoverageBuilder {
   private final float[] missingRecordsByDevice;
   private final BitSet seenDevices = new BitSet();
   private final BitSet constantSequenceSwitches = new BitSet();
-  private final List<Entry> lossy = new ArrayList<>();
-  private final List<Entry> unknown = new ArrayList<>();
+  private final List<Exporter> lossy = new ArrayList<>();
+  private final List<Exporter> unknown = new ArrayList<>();
   private final InputProblem.Collector problems = new InputProblem.Collector();
-
-  /** Of the exporter whose sources are being added. */
-  private @Nullable Totals totals;
 
   private long recordCount;
   private long maintainedRecordCount;
@@ -72,102 +41,62 @@ final class CoverageBuilder {
     missingRecordsByDevice = new float[topology.getSwitchCount()];
   }
 
-  /**
-   * The sources of one exporter are added in a row.
-   *
-   * @param forecastRecords signed, so that its noise cancels over the exporters
-   */
-  void addSource(
-      ActivityModel model,
-      ExporterObservation observation,
-      double measuredRecords,
-      double forecastRecords) {
-    if (totals == null || totals.address.compareTo(model.source.address()) != 0) {
-      finishExporter();
-      totals = new Totals(model.source.address());
-    }
-    totals.device = observation.device;
-    totals.recordCount += observation.recordCount;
-    totals.droppedCount += observation.droppedSampleCount;
-    totals.measuredRecords += measuredRecords + (double) observation.droppedSampleCount;
-    totals.forecastRecords += forecastRecords;
-    totals.isReporting |= observation.isReporting;
-    totals.hasConstantSequence |= observation.hasConstantSequence;
-    totals.hasIrregularSequence |= observation.hasIrregularSequence;
-    totals.isLossy |=
-        model.isSilent()
-            || (observation.isTruncated && measuredRecords + forecastRecords >= 1)
-            || measuredRecords + observation.outageRecords + (double) observation.droppedSampleCount
-                >= 1;
-    totals.hasWorkingSource |= !model.isSilent() && !model.isIdle();
-    if (model.isSilent()) {
-      totals.silentMs =
-          Math.min(totals.silentMs, (model.idleSeconds + model.unrecordedSeconds) * 1000);
-    }
-  }
-
-  private void finishExporter() {
-    if (totals == null) {
+  /** Exporters are added in the order of their addresses. */
+  void addExporter(Exporter exporter) {
+    int device = exporter.device;
+    if (maintained.containsDevice(device)) {
+      maintainedRecordCount += exporter.recordCount;
+      recordCountByDevice[device] = (float) exporter.recordCount;
       return;
     }
-    IpAddress address = totals.address;
-    if (maintained.containsDevice(totals.device)) {
-      maintainedRecordCount += totals.recordCount;
-      recordCountByDevice[totals.device] = (float) totals.recordCount;
-      return;
-    }
-    double missing = totals.measuredRecords + Math.max(0, totals.forecastRecords);
-
-    addProblems(address, totals);
-    boolean isSilent = totals.silentMs < Long.MAX_VALUE && !totals.hasWorkingSource;
-    int device = totals.device;
-    Entry entry =
-        new Entry(
-            address,
-            device,
-            totals.recordCount,
-            Math.round(missing),
-            isSilent ? totals.silentMs : 0);
-    recordCount += totals.recordCount;
-    measuredRecords += totals.measuredRecords;
-    forecastRecords += totals.forecastRecords;
-    reportingCount += totals.isReporting ? 1 : 0;
-    silentCount += isSilent ? 1 : 0;
-    if (totals.isLossy) {
-      lossy.add(entry);
+    addProblems(exporter);
+    recordCount += exporter.recordCount;
+    measuredRecords += exporter.measuredRecords;
+    forecastRecords += exporter.forecastRecords;
+    reportingCount += exporter.isReporting ? 1 : 0;
+    silentCount += exporter.silentMs > 0 ? 1 : 0;
+    if (exporter.isLossy) {
+      lossy.add(exporter);
     }
     if (device == Topology.NONE) {
-      unknown.add(entry);
+      unknown.add(exporter);
     } else {
       seenDevices.set(device);
-      constantSequenceSwitches.set(device, totals.hidesLoss());
-      recordCountByDevice[device] = (float) totals.recordCount;
-      missingRecordsByDevice[device] = (float) missing;
+      constantSequenceSwitches.set(
+          device, exporter.hasConstantSequence || exporter.hasIrregularSequence);
+      recordCountByDevice[device] = (float) exporter.recordCount;
+      missingRecordsByDevice[device] = exporter.getMissingRecords();
     }
   }
 
-  private void addProblems(IpAddress address, Totals totals) {
-    if (totals.droppedCount == 0 && !totals.hidesLoss()) {
-      return;
+  private void addProblems(Exporter exporter) {
+    if (exporter.hasConstantSequence) {
+      addProblem(InputProblem.Kind.SEQUENCE_NUMBERS, exporter, 0);
     }
-    String name =
-        totals.device == Topology.NONE ? address.toString() : topology.getDeviceName(totals.device);
-    if (totals.hasConstantSequence) {
-      problems.addSubject(InputProblem.Kind.SEQUENCE_NUMBERS, name, 0);
+    if (exporter.hasIrregularSequence) {
+      addProblem(InputProblem.Kind.IRREGULAR_SEQUENCE_NUMBERS, exporter, 0);
     }
-    if (totals.hasIrregularSequence) {
-      problems.addSubject(InputProblem.Kind.IRREGULAR_SEQUENCE_NUMBERS, name, 0);
-    }
-    if (totals.droppedCount > 0) {
-      problems.addSubject(
+    if (exporter.droppedCount > 0) {
+      addProblem(
           InputProblem.Kind.DROPPED_SAMPLES,
-          name,
-          (double) totals.droppedCount / (totals.droppedCount + totals.recordCount));
+          exporter,
+          (double) exporter.droppedCount / (exporter.droppedCount + exporter.recordCount));
     }
+    if (exporter.longPauseSeconds > 0) {
+      addProblem(InputProblem.Kind.LONG_PAUSES, exporter, exporter.longPauseSeconds);
+    }
+  }
+
+  private void addProblem(InputProblem.Kind kind, Exporter exporter, double value) {
+    problems.addSubject(
+        kind,
+        exporter.device == Topology.NONE
+            ? exporter.address.toString()
+            : topology.getDeviceName(exporter.device),
+        value);
   }
 
   WindowCoverage build() {
-    finishExporter();
     int[] neverSeen =
         IntStream.range(0, topology.getSwitchCount())
             .filter(
@@ -184,9 +113,9 @@ final class CoverageBuilder {
             missingRecordCount,
             lossy.size(),
             silentCount,
-            listLargest(lossy, Comparator.comparingLong(Entry::missingRecordCount)),
+            listLargest(lossy, Comparator.comparingDouble(Exporter::getMissingRecords)),
             unknown.size(),
-            listLargest(unknown, Comparator.comparingLong(Entry::recordCount)),
+            listLargest(unknown, Comparator.comparingLong(exporter -> exporter.recordCount)),
             neverSeen.length,
             IntStream.of(neverSeen)
                 .limit(MAX_LISTED_EXPORTERS)
@@ -206,18 +135,19 @@ final class CoverageBuilder {
         report);
   }
 
-  private List<ExporterReport.Exporter> listLargest(List<Entry> entries, Comparator<Entry> order) {
-    return entries.stream()
+  private List<ExporterReport.Exporter> listLargest(
+      List<Exporter> exporters, Comparator<Exporter> order) {
+    return exporters.stream()
         .sorted(order.reversed())
         .limit(MAX_LISTED_EXPORTERS)
         .map(
-            entry ->
+            exporter ->
                 new ExporterReport.Exporter(
-                    entry.address().toString(),
-                    entry.device() == Topology.NONE ? null : topology.getDeviceName(entry.device()),
-                    entry.recordCount(),
-                    entry.missingRecordCount(),
-                    entry.silentMs()))
+                    exporter.address.toString(),
+                    exporter.device == Topology.NONE ? null : topology.getDeviceName(exporter.device),
+                    exporter.recordCount,
+                    Math.round((double) exporter.getMissingRecords()),
+                    exporter.silentMs))
         .toList();
   }
 }

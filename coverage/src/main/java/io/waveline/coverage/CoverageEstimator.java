@@ -1,39 +1,89 @@
 package io.waveline.coverage;
 
+import io.waveline.common.IpAddress;
 import io.waveline.fabric.Topology;
-import io.waveline.window.Parallelism;
+import io.waveline.window.MaintainedLinks;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The coverage part of the checkpoint, and the step that advances it by one window. */
+/**
+ * The coverage state of some exporters, and the step that advances it by one window. The step has
+ * two phases, between which the {@link CoverageSums} of all partitions are merged. Its results do
+ * not depend on how the exporters are partitioned.
+ */
 public final class CoverageEstimator {
+  private final ExporterStates states;
+  private FabricModel fabric;
 
-  /** Weight, in messages, of the fabric's datagram loss rate in one exporter's. */
-  private static final double PRIOR_MESSAGE_COUNT = 5;
-
-  private static final double MAX_LOSS_RATE = 0.9;
-
-  private final ExporterStates states = new ExporterStates();
-  private final IdleRacks idleRacks = new IdleRacks();
-  private final CounterLoss counterLoss = new CounterLoss();
+  /** Between the two phases. */
+  private @Nullable WindowInputs inputs;
 
   /** Creates the state before the first window. */
-  public CoverageEstimator() {}
+  public CoverageEstimator() {
+    this(new ExporterStates(List.of()), FabricModel.INITIAL);
+  }
+
+  private CoverageEstimator(ExporterStates states, FabricModel fabric) {
+    this.states = states;
+    this.fabric = fabric;
+  }
 
   public static CoverageEstimator readFrom(Checkpoint checkpoint) {
-    CoverageEstimator estimator = new CoverageEstimator();
-    estimator.states.readFrom(checkpoint);
-    estimator.idleRacks.readFrom(checkpoint);
-    estimator.counterLoss.readFrom(checkpoint);
-    return estimator;
+    return new CoverageEstimator(
+        ExporterStates.readFrom(checkpoint), FabricModel.readFrom(checkpoint));
   }
 
   public void writeTo(Checkpoint checkpoint) {
     states.writeTo(checkpoint);
-    idleRacks.writeTo(checkpoint);
-    counterLoss.writeTo(checkpoint);
+    fabric.writeTo(checkpoint);
+  }
+
+  /**
+   * Returns the time after the next window's end from which it needs {@link ClosingHeaders}. It is
+   * a multiple of a window's length, and equal in all partitions.
+   */
+  public int getHorizonMs() {
+    return fabric.horizonMs();
+  }
+
+  /** Returns the {@link #getHorizonMs horizon} without decoding the exporters. */
+  public static int readHorizonMs(Checkpoint checkpoint) {
+    return FabricModel.readFrom(checkpoint).horizonMs();
+  }
+
+  /** Returns the exporter's region, or the number of regions if it is not in the inventory. */
+  public static int findPartition(Topology topology, IpAddress exporter) {
+    int device = topology.findSwitch(exporter);
+    return device == Topology.NONE ? topology.getRegionCount() : topology.getRegionIndex(device);
+  }
+
+  /** Returns the state of each result of {@link #findPartition}. They replace this instance. */
+  public List<CoverageEstimator> splitByRegion(Topology topology) {
+    List<List<ExporterState>> parts =
+        Stream.<List<ExporterState>>generate(ArrayList::new)
+            .limit(topology.getRegionCount() + 1L)
+            .toList();
+    states.getStates().forEach(state -> parts.get(findPartition(topology, state.address)).add(state));
+    return parts.stream()
+        .map(part -> new CoverageEstimator(new ExporterStates(part), fabric))
+        .toList();
+  }
+
+  /** The inverse of {@link #splitByRegion}. */
+  public static CoverageEstimator join(List<CoverageEstimator> parts) {
+    return new CoverageEstimator(
+        new ExporterStates(
+            parts.stream()
+                .flatMap(part -> part.states.getStates().stream())
+                .sorted(Comparator.comparing(state -> state.address))
+                .toList()),
+        parts.getFirst().fabric);
   }
 
   public CountedSequences getCountedSequences() {
@@ -51,164 +101,47 @@ public final class CoverageEstimator {
     }
   }
 
-  /** Estimates the window's coverage from {@code tallies}, which are sorted by stream. */
-  public WindowCoverage advance(
-      WindowContext context, List<StreamTally> tallies, RemoteRecords remoteRecords) {
-    return advance(context, tallies, remoteRecords, Parallelism.NONE);
-  }
-
+  /** Runs both phases for a state that has all exporters. */
   public WindowCoverage advance(
       WindowContext context,
       List<StreamTally> tallies,
-      RemoteRecords remoteRecords,
-      Parallelism parallelism) {
-    long windowSecond = context.startMs() / 1000;
-    states.observeWindow(tallies, context, parallelism);
-    ActivityModel.observeFlushes(
-        states.getStates().stream().flatMap(state -> state.sources.stream()).toList(),
-        windowSecond);
-    MovedTraffic.removeMovedSources(context.topology(), states.getStates(), windowSecond);
-    List<ActivityModel> exporters = new ArrayList<>(states.getStates().size());
-    List<ExporterObservation> observations = new ArrayList<>(states.getStates().size());
+      ClosingHeaders headers,
+      RemoteRecords remoteRecords) {
+    CoverageSums sums = observeWindow(context, tallies, headers, remoteRecords);
+    return WindowCoverage.join(context, List.of(concludeWindow(sums)));
+  }
+
+  /**
+   * The first phase. {@code headers} may include those of other partitions.
+   *
+   * @param tallies of this partition's exporters, sorted by stream
+   * @param remoteRecords of the whole fabric
+   */
+  public CoverageSums observeWindow(
+      WindowContext context,
+      List<StreamTally> tallies,
+      ClosingHeaders headers,
+      RemoteRecords remoteRecords) {
+    MaintainedLinks maintained = context.getMaintainedLinks();
+    inputs = new WindowInputs(context, maintained, headers, remoteRecords, fabric);
+    CoverageSums sums = new CoverageSums();
+    states.observeWindow(tallies, inputs, sums);
+    return sums;
+  }
+
+  /** The second phase, after which this is the next state. {@code sums} are the fabric's. */
+  public CoveragePart concludeWindow(CoverageSums sums) {
+    ExporterLoss loss =
+        new ExporterLoss(Objects.requireNonNull(inputs, "observeWindow must precede"), sums);
+    List<CoveragePart.Exporter> exporters = new ArrayList<>(states.getStates().size());
     for (ExporterState state : states.getStates()) {
-      for (PeerGroup.Peer source : state.sources) {
-        checkContinuity(source.model(), source.observation());
-        source.model().learnOutageVolume(source.observation(), windowSecond);
-        locateSource(source.model(), source.observation(), context);
-        exporters.add(source.model());
-        observations.add(source.observation());
+      if (!state.models.isEmpty()) {
+        exporters.add(loss.concludeWindow(state));
       }
+      state.removeExpired(inputs.context().settings());
     }
-    idleRacks.updateModels(context.topology(), windowSecond, states, remoteRecords);
-    correctForLoss(observations);
-    counterLoss.addTrailingLoss(observations);
-    VolumeForecast forecast = new VolumeForecast(context.topology(), exporters, observations);
-    LastSecondLoss.estimateAll(exporters, observations, forecast);
-    TruncatedFlushes.estimateAll(exporters, observations, windowSecond);
-    for (int index = 0; index < exporters.size(); index++) {
-      ExporterObservation observation = observations.get(index);
-      observation.expectedVolume = forecast.predictVolume(exporters.get(index), observation);
-      observation.minVolume = forecast.predictMinVolume(exporters.get(index), observation);
-      observation.peerLevelVolume =
-          forecast.predictPeerLevelVolume(exporters.get(index), observation);
-      observation.profile = forecast.getGroup(observation).profile;
-      exporters.get(index).discountEndedSurge(observation);
-    }
-    idleRacks.correctForecasts(states.getStates(), remoteRecords.volumes);
-    FabricTrend trend = FabricTrend.estimate(exporters, observations, windowSecond);
-    List<TailEstimate> tails = createTails(exporters, observations, windowSecond, trend);
-    TailEstimate.fitAll(tails);
-    HiddenLoss.estimateAll(exporters, observations, windowSecond);
-
-    int earlierIntervalSeconds = ShortHistory.findMedianInterval(exporters);
-    double[] measured = new double[exporters.size()];
-    double[] forecasts = new double[exporters.size()];
-    for (int index = 0; index < exporters.size(); index++) {
-      ActivityModel exporter = exporters.get(index);
-      ExporterObservation observation = observations.get(index);
-      measured[index] = measureLoss(exporter, observation);
-      forecasts[index] =
-          observation.hiddenLossRecords
-              + exporter.estimateUnstatedDrops(observation, windowSecond)
-              + exporter.estimateOutageRecords(observation, windowSecond)
-              + (observation.hiddenLossRecords > 0
-                  ? tails.get(index).getExpectedRecords()
-                  : tails.get(index).getMissingRecords());
-      forecast.learnVolume(exporter, observation, exporter.isLearnable(windowSecond));
-      exporter.learn(observation, tails.get(index), windowSecond);
-    }
-
-    ShortHistory shortHistory =
-        new ShortHistory(exporters, observations, trend, earlierIntervalSeconds);
-    CoverageBuilder builder = new CoverageBuilder(context.topology(), context.getMaintainedLinks());
-    for (int index = 0; index < exporters.size(); index++) {
-      ActivityModel exporter = exporters.get(index);
-      ExporterObservation observation = observations.get(index);
-      double measuredRecords = measured[index];
-      double forecastRecords =
-          forecasts[index] + shortHistory.estimateRecords(exporter, observation, windowSecond);
-      if (observation.refusedRecordCount > 0) {
-        // Refusals at the window's end also look like silence.
-        forecastRecords =
-            Math.max(0, forecastRecords + observation.missingRecords - measuredRecords);
-      }
-      builder.addSource(
-          exporter, observation, measuredRecords, observation.isRetired ? 0 : forecastRecords);
-    }
-    states.getStates().forEach(state -> state.removeExpired(context.settings()));
-    return builder.build();
-  }
-
-  /** Returns the loss that gaps and refusals show. A refusal can leave a gap too. */
-  private static double measureLoss(ActivityModel model, ExporterObservation observation) {
-    double records = observation.missingRecords;
-    // An idle model has no forecast for the time of a long gap.
-    if (model.isIdle() && !observation.isDrained) {
-      records =
-          observation.messageCount > 0
-              ? records + observation.spreadGapRecords
-              : Math.max(records, observation.spreadGapRecords);
-    }
-    return Math.max(records, (double) observation.refusedRecordCount);
-  }
-
-  /** A switch that the routes have left has no flows to export, so its silence is no loss. */
-  private static void locateSource(
-      ActivityModel model, ExporterObservation observation, WindowContext context) {
-
-    observation.isInMaintenance = context.getMaintainedLinks().containsDevice(observation.device);
-    boolean hasTail = observation.getTailSecond() < ActivityModel.WINDOW_SECONDS;
-    if (observation.device != Topology.NONE && (hasTail || !model.wasRouted)) {
-      boolean isRouted = context.routing().isOnAnyPath(observation.device);
-      observation.isDrained = model.wasRouted && !isRouted;
-      model.wasRouted |= isRouted;
-      if (observation.isDrained) {
-        model.markIdle(0);
-      }
-    }
-  }
-
-  private static void correctForLoss(List<ExporterObservation> observations) {
-    double lostMessages = 0;
-    double emittedMessages = 1;
-    for (ExporterObservation observation : observations) {
-      if (!observation.hidesLoss() && !observation.isInMaintenance) {
-        lostMessages += observation.lostMessages;
-        emittedMessages += observation.lostMessages + observation.messageCount;
-      }
-    }
-    for (ExporterObservation observation : observations) {
-      observation.correctForLoss(
-          Math.min(
-              MAX_LOSS_RATE,
-              observation.hidesLoss()
-                  ? lostMessages / emittedMessages
-                  : (observation.lostMessages
-                          + PRIOR_MESSAGE_COUNT * lostMessages / emittedMessages)
-                      / (observation.lostMessages
-                          + observation.messageCount
-                          + PRIOR_MESSAGE_COUNT)));
-    }
-  }
-
-  private static List<TailEstimate> createTails(
-      List<ActivityModel> exporters,
-      List<ExporterObservation> observations,
-      long windowSecond,
-      FabricTrend trend) {
-    List<TailEstimate> tails = new ArrayList<>();
-    for (int index = 0; index < exporters.size(); index++) {
-      tails.add(
-          new TailEstimate(exporters.get(index), observations.get(index), windowSecond, trend));
-    }
-    return tails;
-  }
-
-  private static void checkContinuity(ActivityModel model, ExporterObservation observation) {
-    model.checkEarlierLoss(observation);
-    if (observation.messageCount > 0 && !observation.isContinuous && model.isSilent()) {
-      // A silent exporter that returns with new sequence numbers has rebooted.
-      observation.addUnboundedOutage();
-    }
+    fabric = fabric.learnWindow(sums);
+    inputs = null;
+    return new CoveragePart(exporters);
   }
 }

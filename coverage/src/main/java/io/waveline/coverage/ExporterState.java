@@ -1,7 +1,6 @@
 package io.waveline.coverage;
 
 import io.waveline.common.IpAddress;
-import io.waveline.coverage.PeerGroup.Peer;
 import io.waveline.coverage.SourceAssignment.Delivery;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
@@ -10,6 +9,7 @@ import io.waveline.window.WindowContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +24,7 @@ final class ExporterState {
   final List<StreamModel> streams = new ArrayList<>(1);
 
   /** Ordered by source. */
-  final List<ActivityModel> models = new ArrayList<>(1);
-
-  /** The result of {@link #observeWindow}, in the order of {@link #models}. */
-  final List<Peer> sources = new ArrayList<>(1);
+  final List<SourceModel> models = new ArrayList<>(1);
 
   /** Absent until another switch has reported a flow of its hosts. */
   @Nullable RackTraffic rack;
@@ -35,44 +32,95 @@ final class ExporterState {
   /** The switch index in the present window, or {@link Topology#NONE}. */
   int device;
 
+  /**
+   * Whether the inventory expects no records from the switch, because it is not listed or has no
+   * sampling mode. Such a switch keeps no history, so its silence is not loss.
+   */
+  boolean isRetired;
+
   ExporterState(IpAddress address) {
     this.address = address;
   }
 
-  /** Advances the streams by the sorted {@code tallies}, and adds the models of new sources. */
-  void observeWindow(List<StreamTally> tallies, LostMessageSize lostSize, WindowContext context) {
-    device = context.topology().findSwitch(address);
-    boolean isRetired = isRetired(context);
+  /** The first phase: advances the streams by the sorted {@code tallies}, and adds to the sums. */
+  void observeWindow(List<StreamTally> tallies, WindowInputs inputs, CoverageSums sums) {
+    Topology topology = inputs.context().topology();
+    device = topology.findSwitch(address);
+    isRetired =
+        device == Topology.NONE || topology.getDevice(device).samplingMode() == SamplingMode.NONE;
     if (isRetired) {
       models.clear();
     }
+    models.forEach(SourceModel::advanceWindow);
     List<Delivery> deliveries = matchTallies(tallies);
     if (hasSeveralSources()) {
       new SourceAssignment(streams, deliveries, models).assignSources();
     }
-    Int2ObjectMap<ExporterObservation> observations = new Int2ObjectArrayMap<>(1);
     for (Delivery delivery : deliveries) {
-      observeStream(delivery.stream(), delivery.tally(), lostSize, observations);
+      observeStream(delivery.stream(), delivery.tally(), inputs.fabric());
     }
-    sources.clear();
-    for (ActivityModel model : models) {
-      ExporterObservation observation = observations.get(model.source.index());
-      if (observation == null) {
-        observation = new ExporterObservation();
-      }
-      observation.device = device;
-      observation.isRetired = isRetired;
-      for (StreamModel stream : streams) {
-        observation.spreadGapRecords +=
-            stream.sourceIndex == model.source.index() ? stream.projectLostRecords() : 0;
-      }
-      sources.add(new Peer(model, observation));
+    boolean isPeer = !isRetired && !inputs.maintained().containsDevice(device);
+    double excessRate = 0;
+    for (SourceModel model : models) {
+      model.observeWindow(inputs.fabric());
+      closeSource(model, inputs);
+      excessRate += model.observation.rate - model.baseRate;
     }
+    // The rise of such an exporter's other sources may be a failover.
+    boolean hasStoppedSource = models.size() > 1 && models.stream().anyMatch(SourceModel::mayHaveJustStopped);
+    for (int index = 0; isPeer && index < models.size(); index++) {
+      sums.addSource(models.get(index), topology, device, !hasStoppedSource);
+    }
+    if (models.isEmpty()) {
+      rack = null;
+    } else if (rack == null && inputs.remoteRecords().getSample(device).count() > 0) {
+      rack = new RackTraffic(address);
+    }
+    if (rack != null && isPeer && hasRecords()) {
+      rack.addToSums(inputs.remoteRecords(), device, excessRate, sums);
+    }
+  }
+
+  boolean hasRecords() {
+    for (SourceModel model : models) {
+      if (model.observation.messageCount > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Sets the trailing edge of {@code model} from the next message of its latest stream. */
+  private void closeSource(SourceModel model, WindowInputs inputs) {
+    SourceObservation.Edge edge = model.observation.trailing;
+    edge.toSecond = StreamTally.WINDOW_SECONDS + inputs.headers().horizonMs() / 1000;
+    List<ClosingHeaders.Header> headers = inputs.headers().listHeaders(address);
+    if (headers.isEmpty()) {
+      return;
+    }
+    // Another port or domain may continue the stream, unless it belongs to another source.
+    streams.stream()
+        .filter(stream -> stream.sourceIndex == model.source.index())
+        .max(
+            Comparator.comparing(StreamModel::hasCarriedRecords)
+                .thenComparingInt(stream -> stream.lastRecordSecond))
+        .ifPresent(
+            latest ->
+                latest.closeEdge(
+                    headers.stream()
+                        .filter(header -> header.key().protocol() == latest.key.protocol())
+                        .filter(
+                            header ->
+                                streams.stream()
+                                    .noneMatch(
+                                        other -> !other.equals(latest) && other.key.equals(header.key())))
+                        .toList(),
+                    inputs.fabric(),
+                    edge));
   }
 
   void removeSource(Source source) {
     models.removeIf(model -> model.source.equals(source));
-    sources.removeIf(peer -> peer.model().source.equals(source));
   }
 
   /** An established stream is kept, because its next sequence number can prove an idle period. */
@@ -85,16 +133,7 @@ final class ExporterState {
         stream ->
             stream.getIdleSeconds() > STREAM_TIMEOUT_SECONDS
                 && (!stream.isEstablished() || stream.getIdleSeconds() > timeoutSeconds));
-    models.removeIf(model -> model.idleSeconds > timeoutSeconds);
-  }
-
-  /**
-   * Returns whether the inventory expects no records from the switch, because it is not listed or
-   * has no sampling mode. Such a switch keeps no history, so its silence is not loss.
-   */
-  private boolean isRetired(WindowContext context) {
-    return device == Topology.NONE
-        || context.topology().getDevice(device).samplingMode() == SamplingMode.NONE;
+    models.removeIf(model -> model.silentSeconds > timeoutSeconds);
   }
 
   private boolean hasSeveralSources() {
@@ -125,41 +164,32 @@ final class ExporterState {
     return index;
   }
 
-  private void observeStream(
-      StreamModel stream,
-      StreamTally tally,
-      LostMessageSize lostSize,
-      Int2ObjectMap<ExporterObservation> observations) {
+  private void observeStream(StreamModel stream, StreamTally tally, FabricModel fabric) {
     // A stream of counter samples alone says nothing about flow export.
     boolean isFlowExport =
         tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS
             || stream.hasCarriedRecords()
-            || stream.showsRecords(tally, lostSize);
+            || stream.showsRecords(tally);
     // A transient stream says nothing about the other streams of its source.
     boolean representsSource =
         stream.isEstablished()
             || streams.stream()
                 .filter(other -> other.sourceIndex == stream.sourceIndex)
-                .allMatch(other -> other.hasCarriedRecords() == other.equals(stream));
-    ExporterObservation observation =
-        isFlowExport ? observations.get(stream.sourceIndex) : new ExporterObservation();
-    if (observation == null) {
-      observation = new ExporterObservation();
-      observations.put(stream.sourceIndex, observation);
-      observation.hasMissedFlush = getOrAddModel(stream.sourceIndex).hasMissedFlush();
-      observation.maxFlushIntervalSeconds =
-          getOrAddModel(stream.sourceIndex).getMaxFlushIntervalSeconds();
-    }
-    stream.observe(tally, lostSize, representsSource, observation);
+                .noneMatch(other -> other.hasCarriedRecords() && !other.equals(stream));
+    stream.observe(
+        tally,
+        fabric,
+        representsSource,
+        isFlowExport ? getOrAddModel(stream.sourceIndex).observation : new SourceObservation());
   }
 
-  private ActivityModel getOrAddModel(int sourceIndex) {
+  private SourceModel getOrAddModel(int sourceIndex) {
     int position = 0;
     while (position < models.size() && models.get(position).source.index() < sourceIndex) {
       position++;
     }
     if (position == models.size() || models.get(position).source.index() > sourceIndex) {
-      models.add(position, new ActivityModel(new Source(address, sourceIndex)));
+      models.add(position, new SourceModel(new Source(address, sourceIndex)));
     }
     return models.get(position);
   }

@@ -23,54 +23,45 @@ final class ExporterStates {
   /**
    * It has the sequence numbers that must not be counted again, so a new version must migrate it.
    */
-  private static final Section STREAMS = new Section("streams", 9);
+  private static final Section STREAMS = new Section("streams", 10);
 
-  private static final Section ACTIVITY = new Section("exporter_activity", 5);
-  private static final Section RACKS = new Section("rack_traffic", 3);
+  private static final Section ACTIVITY = new Section("exporter_activity", 6);
+  private static final Section RACKS = new Section("rack_traffic", 4);
 
   /** The usual size of an exporter in each section, rounded up. */
   private static final int SECTION_BYTES_PER_EXPORTER = 64;
 
-  private static final int EXPORTERS_PER_TASK = 4096;
+  private List<ExporterState> states;
 
-  private List<ExporterState> states = List.of();
+  ExporterStates(List<ExporterState> states) {
+    this.states = states;
+  }
 
   List<ExporterState> getStates() {
     return states;
   }
 
-  /** Returns the {@link ExporterState#sources} of {@code address}, which may be unknown. */
-  List<PeerGroup.Peer> findSources(IpAddress address) {
-    int index =
-        Collections.binarySearch(
-            states, new ExporterState(address), Comparator.comparing(state -> state.address));
-    return index < 0 ? List.of() : states.get(index).sources;
+  /** {@code tallies} are sorted by stream. */
+  void observeWindow(List<StreamTally> tallies, WindowInputs inputs, CoverageSums sums) {
+    int[] starts = joinElements(tallies, tally -> tally.key.exporter());
+    for (int index = 0; index < states.size(); index++) {
+      states.get(index).observeWindow(tallies.subList(starts[index], starts[index + 1]), inputs, sums);
+    }
   }
 
-  /** {@code tallies} are sorted by stream. */
-  void observeWindow(List<StreamTally> tallies, WindowContext context, Parallelism parallelism) {
-    int[] starts = joinElements(tallies, tally -> tally.key.exporter());
-    LostMessageSize lostSize = LostMessageSize.estimate(tallies);
-    parallelism.forEachRange(
-        states.size(),
-        EXPORTERS_PER_TASK,
-        (start, end) -> {
-          for (int index = start; index < end; index++) {
-            states
-                .get(index)
-                .observeWindow(
-                    tallies.subList(starts[index], starts[index + 1]), lostSize, context);
-          }
-        });
+  static ExporterStates readFrom(Checkpoint checkpoint) {
+    ExporterStates states = new ExporterStates(List.of());
+    states.readSections(checkpoint);
+    return states;
   }
 
   /** Earlier releases wrote the elements in the order of their first appearance. */
-  void readFrom(Checkpoint checkpoint) {
+  private void readSections(Checkpoint checkpoint) {
     List<StreamModel> streams = readElements(checkpoint, STREAMS, StreamModel::readFrom);
     streams.sort((left, right) -> left.key.compareProtocols(right.key));
     addElements(
         streams, stream -> stream.key.exporter(), (state, stream) -> state.streams.add(stream));
-    List<ActivityModel> models = readElements(checkpoint, ACTIVITY, ActivityModel::readFrom);
+    List<SourceModel> models = readElements(checkpoint, ACTIVITY, (reader, version) -> version > ActivityMigration.LAST_VERSION ? SourceModel.readFrom(reader) : ActivityMigration.readModel(reader, version));
     models.sort((left, right) -> left.source.compareTo(right.source));
     addElements(models, model -> model.source.address(), (state, model) -> state.models.add(model));
     List<RackTraffic> racks = readElements(checkpoint, RACKS, RackTraffic::readFrom);
@@ -80,7 +71,7 @@ final class ExporterStates {
 
   void writeTo(Checkpoint checkpoint) {
     List<StreamModel> streams = new ArrayList<>(states.size());
-    List<ActivityModel> models = new ArrayList<>(states.size());
+    List<SourceModel> models = new ArrayList<>(states.size());
     List<RackTraffic> racks = new ArrayList<>(states.size());
     for (ExporterState state : states) {
       streams.addAll(state.streams);
@@ -90,7 +81,7 @@ final class ExporterStates {
       }
     }
     writeElements(checkpoint, STREAMS, streams, StreamModel::writeTo);
-    writeElements(checkpoint, ACTIVITY, models, ActivityModel::writeTo);
+    writeElements(checkpoint, ACTIVITY, models, SourceModel::writeTo);
     writeElements(checkpoint, RACKS, racks, RackTraffic::writeTo);
   }
 

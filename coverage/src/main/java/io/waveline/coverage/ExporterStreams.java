@@ -63,7 +63,7 @@ final class ExporterStreams {
         .filter(
             model ->
                 tally.activeMessageCount == 0
-                    && model.lastRecordSecond < -ActivityModel.CYCLE_SECONDS)
+                    && model.lastRecordSecond < -ExportTimer.DEFAULT_PERIOD_SECONDS)
         .map(model -> model.createSuccessor(tally.key))
         .orElseGet(() -> new StreamModel(tally.key));
   }

@@ -1,122 +1,108 @@
 package io.waveline.coverage;
 
-import io.waveline.flow.SampleGap;
-import java.util.List;
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
 
 /**
- * Estimates the records in a lost message, where sequence numbers count messages. Loss can depend
- * on the size, so the mean of the delivered messages is used only if no {@link SampleGap} states
- * it.
- *
- * @param meanSize the records in a message with records, over all streams of the window
- * @param sizeFactor the size of the window's lost sFlow datagrams relative to the delivered ones
- * @param meanStreamRecords the records that a stream with records has delivered, on average
- * @param followsLargeMessages whether the messages before the window's gaps are larger than the
- *     others, over all streams
+ * The records in a lost message of one stream whose sequence numbers count messages. No number
+ * states them, except sFlow's sample numbers. Queues and policers drop by bytes, so the loss of a
+ * message is taken as proportional to its size. A path with too small an MTU drops all large
+ * messages, which shows when they cease while at least half as many are lost.
  */
-record LostMessageSize(
-    double meanSize, double sizeFactor, double meanStreamRecords, boolean followsLargeMessages) {
-  /** Switches differ in volume, and the sum of a few gaps varies by chance. */
-  private static final double MAX_VOLUME_FACTOR = 4;
-
+final class LostMessageSize {
   /** Random loss among templates and counter samples alone stays below this many for each one. */
   private static final int MAX_LOST_PER_EMPTY_MESSAGE = 4;
 
-  /** The lost messages that are taken to resemble the delivered one before them. */
-  private static final int SIMILAR_MESSAGE_COUNT = 2;
+  /** Bounds the weight of earlier windows in {@link #weightedSize}, in records. */
+  private static final int MAX_WEIGHT = 256;
 
-  /** The weight of a {@link #sizeFactor} of 1. */
-  private static final int PRIOR_SAMPLE_COUNT = 20;
+  /** The mean, over its recent records, of the size of their message. */
+  private float weightedSize;
 
-  /** The {@link #sizeFactor} is below 1 only by what exceeds this many standard deviations. */
-  private static final double MIN_STANDARD_SCORE = 3;
+  private int weight;
+ static final double FS=Double.parseDouble(System.getProperty("fs","0"));
 
-  static LostMessageSize estimate(List<StreamTally> tallies) {
-    double recordCount = 1;
-    double messageCount = 1;
-    int streamCount = 0;
-    double excessBeforeGaps = 0;
-    double gapSamples = PRIOR_SAMPLE_COUNT;
-    double expectedGapSamples = PRIOR_SAMPLE_COUNT;
-    for (StreamTally tally : tallies) {
-      recordCount += (double) tally.recordCount;
-      messageCount += tally.activeMessageCount;
-      streamCount += tally.recordCount > 0 ? 1 : 0;
-      excessBeforeGaps += sumExcessBeforeGaps(tally);
-    }
-    for (List<StreamTally> group : StreamTally.groupByProtocol(tallies)) {
-      // Several sub-agents may share a counter, which inflates their missed datagrams.
-      if (group.size() == 1) {
-        StreamTally tally = group.getFirst();
-        gapSamples += (double) tally.gapSampleCount;
-        expectedGapSamples += tally.getGapDatagrams() * tally.estimateRecordsPerMessage();
-      }
-    }
-    double meanSize = recordCount / messageCount;
-    double maxGapSamples = gapSamples + MIN_STANDARD_SCORE * Math.sqrt(meanSize * gapSamples);
-    return new LostMessageSize(
-        meanSize,
-        Math.clamp(expectedGapSamples, gapSamples, maxGapSamples) / expectedGapSamples,
-        recordCount / Math.max(1, streamCount),
-        excessBeforeGaps > 0);
-  }
+  /** Its largest recent message, and the share of the messages that were about as large. */
+  private int fullSize;
 
-  /** Returns the loss up to which a stream's gaps only give it a volume like that of the others. */
-  double getMaxPlausibleRecords() {
-    return MAX_VOLUME_FACTOR * meanStreamRecords;
-  }
+  private float largeShare;
 
   /**
-   * Returns the records in each of the {@code lostCount} messages that {@code tally} lacks.
+   * Learns from {@code tally}, and returns the records in each of the {@code lostCount} messages
+   * that it lacks.
    *
-   * @param recentSize the mean size of the stream's recent messages, including this window's
+   * @param defaultSize applies to a stream that has never delivered records
    */
-  double estimateRecords(StreamTally tally, double lostCount, double recentSize) {
-    if (tally.activeMessageCount == 0) {
-      return lostCount > MAX_LOST_PER_EMPTY_MESSAGE * (double) tally.messageCount ? meanSize : 0;
+  double learnWindow(StreamTally tally, double lostCount, double defaultSize) {
+    MessageSizes sizes = tally.sizes;
+    if (tally.recordCount == 0) {
+      return weight > 0 || showsLostRecords(tally, lostCount) ? getSize(defaultSize) : 0;
     }
-    double size = tally.estimateRecordsPerMessage();
-    if (lostCount <= 0) {
+    double totalWeight = (double) weight + (double) tally.recordCount;
+    weightedSize = (float) ((weight * (double) weightedSize + (double) sizes.squareSum) / totalWeight);
+    weight = (int) Math.min(MAX_WEIGHT, totalWeight);
+    double expectedLargeCount = largeShare * (tally.messageCount + lostCount);
+    double size = weightedSize;
+    if (sizes.countLarge(fullSize) == 0 && lostCount >= Math.max(1, expectedLargeCount / 2)) {
+      size += (fullSize - size) * Math.min(1, 2 * expectedLargeCount / lostCount);
+    } else {
+      double learningWeight = MessageSizes.isLarge(fullSize, sizes.maxSize) ? SourceModel.BASE_WEIGHT : 1;
+      fullSize = learningWeight == 1 || expectedLargeCount < 0.25 ? sizes.maxSize : fullSize;
+      largeShare +=
+          (float)
+              (learningWeight * (sizes.countLarge(fullSize) / (double) tally.messageCount - largeShare));
+    }
+    if (tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS) size = Math.max(size, FS * fullSize);
+    size = Math.max(size, weightedSize) * tally.activeMessageCount / tally.messageCount;
+    if (lostCount <= 0 || tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS) {
       return size;
-    }
-    if (lostCount > MAX_LOST_PER_EMPTY_MESSAGE * (double) tally.messageCount) {
-      // The few messages that heavy loss leaves can be small by chance.
-      size = Math.max(size, recentSize);
-    }
-    if (tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS) {
-      return followsLargeMessages
-          ? Math.max(Math.min(1, size), size + sumExcessBeforeGaps(tally) / lostCount)
-          : size;
     }
     // A data source shows its part of a gap only with its next sample.
     double unmeasuredCount = Math.max(0, lostCount - tally.getGapDatagrams());
+    double measuredSize =
+        (double) tally.gapSampleCount / Math.max(1, tally.getGapDatagrams());
     double lostSize =
-        ((double) tally.gapSampleCount + unmeasuredCount * sizeFactor * size)
+        ((double) tally.gapSampleCount + unmeasuredCount * Math.max(size, measuredSize))
             / (tally.getGapDatagrams() + unmeasuredCount);
     return Math.max(lostSize, (double) tally.provenLostSampleCount / lostCount);
   }
 
-  /**
-   * Returns by how many records the lost messages exceed the delivered ones, if the first of each
-   * gap resemble the message before it. Full messages come in bursts, which queues and policers
-   * drop.
-   */
-  private static double sumExcessBeforeGaps(StreamTally tally) {
-    if (tally.runs.size() == 1
-        || tally.unit == StreamTally.SequenceUnit.UNTIMED_DATAGRAMS
-        || tally.selectRule() != SequenceRule.MESSAGES) {
-      return 0;
+  boolean isFull(int size, StreamTally tally) {
+    return MessageSizes.isLarge(size, Math.max(fullSize, tally.sizes.maxSize));
+  }
+
+  double getSize(double defaultSize) {
+    return weight > 0 ? weightedSize : defaultSize;
+  }
+
+  /** Returns whether a stream of messages without records has lost some with records. */
+  static boolean showsLostRecords(StreamTally tally, double lostCount) {
+    return lostCount > MAX_LOST_PER_EMPTY_MESSAGE * (double) tally.messageCount;
+  }
+
+  void writeTo(BinaryWriter writer) {
+    writer.writeVarLong(weight);
+    if (weight > 0) {
+      writer.writeFloat(weightedSize).writeVarLong(fullSize).writeFloat(largeShare);
     }
-    double size = (double) tally.recordCount / Math.max(1, tally.activeMessageCount);
-    double excess = 0;
-    for (int index = 1; index < tally.runs.size(); index++) {
-      MessageRun previous = tally.runs.get(index - 1);
-      int gap = tally.runs.get(index).firstSequence() - previous.lastSequence() - 1;
-      excess +=
-          previous.lastSize() == 0
-              ? 0
-              : Math.clamp(gap, 0, SIMILAR_MESSAGE_COUNT) * (previous.lastSize() - size);
+  }
+
+  void readState(BinaryReader reader) {
+    weight = reader.readVarInt();
+    if (weight > 0) {
+      weightedSize = reader.readFloat();
+      fullSize = reader.readVarInt();
+      largeShare = reader.readFloat();
     }
-    return excess;
+  }
+
+  /** Reads the large messages of versions 7 to 9 of the section {@code streams}. */
+  void readLargeMessages(BinaryReader reader) {
+    fullSize = reader.readVarInt();
+    if (fullSize > 0) {
+      largeShare = reader.readFloat();
+      reader.skipBytes(Float.BYTES);
+      reader.skipBytes(reader.readBoolean() ? 2 * Float.BYTES : 0);
+    }
   }
 }

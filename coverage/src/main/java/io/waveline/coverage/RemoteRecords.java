@@ -8,6 +8,7 @@ import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /** By rack switch: the sampled records of other switches that have one of its hosts at an end. */
@@ -41,6 +42,9 @@ public final class RemoteRecords {
   private long[] lookupWords = {};
 
   private long totalCount;
+
+  /** The switches that have a record in the sample. */
+  private final BitSet exporters = new BitSet();
 
   final RemoteVolumes volumes = new RemoteVolumes();
 
@@ -103,6 +107,7 @@ public final class RemoteRecords {
 
   /** {@code rack} is a result of {@link #findRemoteRack}. */
   void addRecord(int exporter, int rack, long seed, long weight) {
+    exporters.set(exporter);
     if (rack != Topology.NONE) {
       long hash = HashCommon.murmurHash3(seed + HashCommon.murmurHash3((long) exporter));
       addSample(rack, 1, hash << Integer.SIZE | exporter);
@@ -115,6 +120,7 @@ public final class RemoteRecords {
         .listRacks()
         .forEach(rack -> addSample(rack, other.samples[2 * rack], other.samples[2 * rack + 1]));
     volumes.addAll(other.volumes);
+    exporters.or(other.exporters);
   }
 
   private void addSample(int rack, long count, long minKey) {
@@ -137,6 +143,10 @@ public final class RemoteRecords {
         : new Sample((int) samples[2 * rack], samples[2 * rack + 1]);
   }
 
+  boolean hasExporter(int device) {
+    return device != Topology.NONE && exporters.get(device);
+  }
+
   long getTotalCount() {
     return totalCount;
   }
@@ -148,6 +158,7 @@ public final class RemoteRecords {
       writer.writeVarLong(rack).writeVarLong(sample.count).writeLong(sample.minKey);
     }
     volumes.writeTo(writer);
+    writer.writeBytes(exporters.toByteArray());
   }
 
   public static RemoteRecords readFrom(BinaryReader reader) {
@@ -156,6 +167,7 @@ public final class RemoteRecords {
       records.addSample(reader.readVarInt(), reader.readVarInt(), reader.readLong());
     }
     records.volumes.readVolumes(reader);
+    records.exporters.or(BitSet.valueOf(reader.readBytes()));
     return records;
   }
 }

@@ -1,12 +1,13 @@
 package io.waveline.coverage;
 
-import static io.waveline.coverage.ActivityModel.WINDOW_SECONDS;
+import static io.waveline.coverage.StreamTally.WINDOW_SECONDS;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeMap;
 
 /**
@@ -95,6 +96,21 @@ final class SeparateCounters {
         Math.max(0, innerUnits - unassignedUnits),
         continuedCount,
         gaplessCount);
+  }
+
+  boolean isProven() {
+    return evidence > 0;
+  }
+
+  /** Returns the numbers that are missing before {@code headers}, or -1 if none continues an id. */
+  long sumTrailingGaps(List<ClosingHeaders.Header> headers, double maxGap) {
+    long sum = -1;
+    for (ClosingHeaders.Header header : headers) {
+      Position position = positions.get(header.counterId());
+      int gap = position == null ? -1 : header.sequence() - position.nextSequence;
+      sum = gap >= 0 && gap <= maxGap ? Math.max(0, sum) + gap : sum;
+    }
+    return sum;
   }
 
   /** A message that has only templates may take the next number of any counter. */

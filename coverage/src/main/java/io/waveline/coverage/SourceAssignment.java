@@ -22,10 +22,10 @@ final class SourceAssignment {
 
   private final List<StreamModel> established;
   private final List<Delivery> deliveries;
-  private final List<ActivityModel> models;
+  private final List<SourceModel> models;
 
   SourceAssignment(
-      List<StreamModel> streams, List<Delivery> deliveries, List<ActivityModel> models) {
+      List<StreamModel> streams, List<Delivery> deliveries, List<SourceModel> models) {
     this.established = streams.stream().filter(StreamModel::isEstablished).toList();
     this.deliveries =
         deliveries.stream().filter(delivery -> delivery.tally.activeMessageCount > 0).toList();
@@ -68,7 +68,7 @@ final class SourceAssignment {
       if (!delivery.stream.isEstablished()) {
         int index = findEndedSource(delivery, usedIndexes, lastSeconds);
         delivery.stream.sourceIndex = index;
-        lastSeconds[index] = ActivityModel.WINDOW_SECONDS;
+        lastSeconds[index] = StreamTally.WINDOW_SECONDS;
       }
     }
   }
@@ -96,7 +96,7 @@ final class SourceAssignment {
   private boolean hasConcurrentSibling(StreamModel stream) {
     int windowStartSecond =
         stream.lastRecordSecond
-            - Math.floorMod(stream.lastRecordSecond, ActivityModel.WINDOW_SECONDS);
+            - Math.floorMod(stream.lastRecordSecond, StreamTally.WINDOW_SECONDS);
     return stream.isEstablished()
         && windowStartSecond >= -MAX_ALTERNATION_SECONDS
         && established.stream()

@@ -1,6 +1,6 @@
 package io.waveline.coverage;
 
-import static io.waveline.coverage.ActivityModel.WINDOW_SECONDS;
+import static io.waveline.coverage.StreamTally.WINDOW_SECONDS;
 import static io.waveline.coverage.StreamTally.MAX_RANDOM_GAP_MESSAGES;
 
 import io.waveline.common.BinaryReader;
@@ -19,8 +19,8 @@ final class StreamModel {
 
   private static final int MAX_PAIR_COUNT = 255;
 
-  /** Bounds the weight of earlier windows in {@link #meanMessageSize}. */
-  private static final int MAX_SIZED_MESSAGE_COUNT = 32;
+  /** Switches differ in volume, and the sum of a few gaps varies by chance. */
+  private static final double MAX_VOLUME_FACTOR = 4;
 
   /** A gap above this multiple of the stream's rate is a sequence reset, not loss. */
   private static final double MAX_RATE_FACTOR = 50;
@@ -50,13 +50,6 @@ final class StreamModel {
   /** A source port or a domain that appears in fewer windows may be a proxy's or a transient. */
   private static final int ESTABLISHED_WINDOW_COUNT = 3;
 
-  /**
-   * The sequence numbers that a window lacks.
-   *
-   * @param random the part in short gaps
-   */
-  private record MissingUnits(double total, double random) {}
-
   StreamKey key;
 
   /** See {@link SourceAssignment}. */
@@ -77,11 +70,10 @@ final class StreamModel {
   private final SeparateCounters counters = new SeparateCounters();
   private final StepModel steps = new StepModel();
   private final BiflowSteps biflowSteps = new BiflowSteps();
-  private final LargeMessageLoss largeMessages = new LargeMessageLoss();
+  private final LostMessageSize lostSize = new LostMessageSize();
 
-  // The mean records of its recent messages, and the number of those.
-  private float meanMessageSize;
-  private int sizedMessageCount;
+  /** The rule by which the gaps of the latest messages were measured. */
+  private SequenceRule latestRule = SequenceRule.CONSTANT;
 
   private int irregularity;
   private int lastSequence;
@@ -90,14 +82,8 @@ final class StreamModel {
   /** Export second of the last message, relative to the present window's start. */
   private int lastSecond;
 
-  /** Whether the latest pause across a window's start had a gap after a partly filled message. */
-  private boolean hasLostFlushStart;
-
   /** Mean sequence increment per second, or 0 before the first message. */
   private float unitsPerSecond;
-
-  /** The records a second that the latest gaps lack, while only messages without records arrive. */
-  private float lostRecordsPerSecond;
 
   /** Runs counted in the last window and the one before; only for untimed streams. */
   private List<SequenceRun> latestRuns = List.of();
@@ -135,12 +121,8 @@ final class StreamModel {
    * @param representsSource whether a gapless start proves that the whole source has been idle
    */
   void observe(
-      StreamTally tally,
-      LostMessageSize lostSize,
-      boolean representsSource,
-      ExporterObservation observation) {
+      StreamTally tally, FabricModel fabric, boolean representsSource, SourceObservation observation) {
     learnSteps(tally);
-    learnMessageSize(tally);
     SequenceRule rule = learnRule(tally);
     SequenceRule standardRule = tally.unit.standardRule;
     SeparateCounters.Gaps gaps =
@@ -153,121 +135,83 @@ final class StreamModel {
     double recordsPerUnit =
         rule != SequenceRule.MESSAGES
             ? 1
-            : estimateLostSize(
+            : lostSize.learnWindow(
                 tally,
-                lostSize,
                 hasSeparateCounters
                     ? (double) (gaps.leadingUnits() + gaps.innerUnits())
-                    : sumGaps(tally, rule));
-    for (int second = 0; second < WINDOW_SECONDS; second++) {
-      observation.recordsBySecond[second] += tally.recordsBySecond[second];
+                    : sumGaps(tally, rule),
+                fabric.messageSize());
+    boolean isIrregular = (isIrregular() || hasOtherUnit(rule)) && !hasSeparateCounters;
+    latestRule = isIrregular ? SequenceRule.CONSTANT : rule;
+    if (!observation.hasEdges && observation.leading.fromSecond >= 0) {
+      // The source is new, but its stream may have had messages without records.
+      observation.leading.fromSecond = unitsPerSecond > 0 ? lastSecond : -1;
     }
-    int previousSecond = unitsPerSecond > 0 ? lastSecond : 0;
-    double earlierOutageRecords = observation.outageRecords;
-    double earlierGapRecords = observation.gapRecords[WINDOW_SECONDS - 1];
-    MissingUnits missing =
+    double earlierRecords = observation.missingRecords + observation.leading.records;
+    double earlierLastRecords = observation.gapRecords[WINDOW_SECONDS - 1];
+    boolean isContinued =
         hasSeparateCounters
-            ? observeCounters(tally, gaps, recordsPerUnit, representsSource, observation)
-            : observeRuns(tally, rule, recordsPerUnit, lostSize, representsSource, observation);
-    spreadGaps(
-        tally,
-        observation.outageRecords - earlierOutageRecords,
-        missing.total * recordsPerUnit,
-        previousSecond,
-        observation);
+            ? observeCounters(tally, gaps, recordsPerUnit, observation)
+            : observeRuns(tally, rule, recordsPerUnit, fabric, observation);
+    if (representsSource || tally.activeMessageCount > 0) {
+      observation.addMessages(
+          tally.getFirstSecond(), lastSecond, isContinued && rule != SequenceRule.CONSTANT);
+    }
     float windowRate =
         (float) Math.max(0.01, (double) countReceivedUnits(tally, rule) / WINDOW_SECONDS);
     unitsPerSecond = Math.max(windowRate, 0.75f * unitsPerSecond + 0.25f * windowRate);
 
     if (tally.activeMessageCount > 0) {
       lastRecordSecond = tally.getLastActiveSecond();
+      observation.endsWithFullMessage |= lostSize.isFull(lastSize, tally);
       observation.mayBeTruncated |= !tally.hasWholeLastSecond;
-      double gapRecords = observation.gapRecords[WINDOW_SECONDS - 1] - earlierGapRecords;
+      double gapRecords = observation.gapRecords[WINDOW_SECONDS - 1] - earlierLastRecords;
       observation.absentMessageRecords +=
           tally.estimateAbsentRecords(
               rule == SequenceRule.MESSAGES ? gapRecords / Math.max(1, recordsPerUnit) : 0,
               recordsPerUnit);
-      observation.endsWithFullMessage |=
-          lastSize >= Math.max(2, tally.recordCount / tally.activeMessageCount);
       recordWindowCount = Math.min(ESTABLISHED_WINDOW_COUNT, recordWindowCount + 1);
     }
-
-    observation.isReporting = true;
-    observation.messageCount += tally.activeMessageCount;
-    observation.droppedSampleCount += tally.droppedSampleCount;
-    observation.refusedRecordCount += tally.refusedRecordCount;
+    observation.addTally(tally);
     observation.hasConstantSequence |= rule == SequenceRule.CONSTANT;
-    observation.hasIrregularSequence |=
-        (isIrregular() || hasOtherUnit(rule)) && !hasSeparateCounters;
-    observation.recordCount += tally.recordCount;
-    observation.activeSeconds |= tally.activeSeconds;
-    observation.lostMessages +=
-        Math.max(0, missing.random)
-            / tally.estimateUnitsPerMessage(rule)
-            * tally.activeMessageCount
-            / tally.messageCount;
-    double undecodedRecords = tally.estimateUndecodedRecords();
+    observation.hasIrregularSequence |= isIrregular;
     // Where numbers count records, undecoded ones also leave a gap.
+    double gapRecords = observation.missingRecords + observation.leading.records - earlierRecords;
     observation.missingRecords +=
-        rule != SequenceRule.MESSAGES
-            ? Math.max(missing.total, undecodedRecords)
-            : Math.max(0, missing.total) * recordsPerUnit + undecodedRecords;
+        Math.max(0, tally.estimateUndecodedRecords() - (rule == SequenceRule.MESSAGES ? 0 : gapRecords));
     if (tally.unit == SequenceUnit.UNTIMED_DATAGRAMS) {
       latestRuns = tally.listRuns(rule);
     }
   }
 
-  private void learnMessageSize(StreamTally tally) {
-    if (tally.activeMessageCount > 0) {
-      int count = sizedMessageCount + tally.messageCount;
-      meanMessageSize +=
-          (float)
-              ((tally.estimateRecordsPerMessage() - meanMessageSize) * tally.messageCount / count);
-      sizedMessageCount = Math.min(MAX_SIZED_MESSAGE_COUNT, count);
+  /**
+   * Closes {@code edge} by the first of {@code headers} that continues the stream's numbers. After
+   * a reset, the edge stays open, but ends with the first header.
+   */
+  void closeEdge(List<ClosingHeaders.Header> headers, FabricModel fabric, SourceObservation.Edge edge) {
+    if (headers.isEmpty()) {
+      return;
     }
-  }
-
-  private double estimateLostSize(StreamTally tally, LostMessageSize lostSize, double lostCount) {
-    double size = lostSize.estimateRecords(tally, lostCount, meanMessageSize);
-    double largeSize = largeMessages.estimateRecords(tally, lostCount);
-    // The numbers of sFlow's samples can show that the lost messages are small.
-    return tally.unit == SequenceUnit.UNTIMED_DATAGRAMS && size < tally.estimateRecordsPerMessage()
-        ? size
-        : Math.max(size, largeSize);
+    ClosingHeaders.Header first = headers.getFirst();
+    edge.toSecond = first.second();
+    double size = lostSize.getSize(hasCarriedRecords() ? fabric.messageSize() : 0);
+    double maxUnits =
+        MAX_RATE_FACTOR * Math.max(unitsPerSecond, latestRule == SequenceRule.MESSAGES ? 1 : fabric.messageSize())
+            * (first.second() - lastSecond + 1.0);
+    long gap =
+        counters.isProven()
+            ? counters.sumTrailingGaps(headers, maxUnits)
+            : latestRule.getStart(first.sequence(), first.size()) - latestRule.getEnd(lastSequence, lastSize);
+    if (latestRule != SequenceRule.CONSTANT && gap >= 0 && (double) gap <= maxUnits) {
+      edge.isClosed = true;
+      edge.records = (double) gap * (latestRule == SequenceRule.MESSAGES ? size : 1);
+    }
   }
 
   /** Returns whether {@code tally} has records, or gaps that had some. */
-  boolean showsRecords(StreamTally tally, LostMessageSize lostSize) {
+  boolean showsRecords(StreamTally tally) {
     return tally.activeMessageCount > 0
-        || lostSize.estimateRecords(tally, sumGaps(tally, tally.unit.standardRule), meanMessageSize)
-            > 0;
-  }
-
-  /** Returns the records that this window lacks if the loss of the latest gaps goes on. */
-  double projectLostRecords() {
-    return (double) lostRecordsPerSecond * WINDOW_SECONDS;
-  }
-
-  /** Divides the gaps evenly among their seconds, for a source whose volume is not known. */
-  private void spreadGaps(
-      StreamTally tally,
-      double outageRecords,
-      double otherRecords,
-      int previousSecond,
-      ExporterObservation observation) {
-    if (tally.activeMessageCount == 0) {
-      lostRecordsPerSecond =
-          (float)
-              (Math.max(0, outageRecords + otherRecords)
-                  / Math.max(1, lastSecond - previousSecond));
-    } else {
-      lostRecordsPerSecond = 0;
-      double secondsInWindow = tally.runs.getFirst().firstSecond() + 0.5;
-      observation.spreadGapRecords +=
-          outageRecords
-              * secondsInWindow
-              / Math.max(secondsInWindow, secondsInWindow - previousSecond - 0.5);
-    }
+        || LostMessageSize.showsLostRecords(tally, sumGaps(tally, tally.unit.standardRule));
   }
 
   /** Returns the numbers that are missing before and between the runs of {@code tally}. */
@@ -294,71 +238,49 @@ final class StreamModel {
   }
 
   /**
-   * Much of a counter's loss follows its last message in a window. The part of its leading gap that
-   * lies in the window before stands for that, and {@link CounterLoss} adds any rise.
+   * Returns whether a counter continues an earlier window. The leading gaps of the counters overlap
+   * with their deliveries, so they count whole unless they are those of an outage.
    */
-  private MissingUnits observeCounters(
+  private boolean observeCounters(
       StreamTally tally,
       SeparateCounters.Gaps gaps,
       double recordsPerUnit,
-      boolean representsSource,
-      ExporterObservation observation) {
+      SourceObservation observation) {
+    int firstSecond = tally.getFirstSecond();
+    double innerUnits = (double) gaps.innerUnits();
     double unitsPerMessage = tally.estimateUnitsPerMessage(tally.unit.standardRule);
-
-    int firstSecond =
-        tally.runs.stream()
-            .mapToInt(run -> Math.min(run.firstSecond(), run.lastSecond()))
-            .min()
-            .orElseThrow();
-    firstSecond = Math.min(firstSecond, Integer.numberOfTrailingZeros(tally.activeSeconds));
-    observation.isContinuous |= gaps.continuedCount() > 0;
-    observation.hasGaplessStart |= gaps.gaplessCount() > 0 && representsSource;
-    observation.leadingGapRecords += (double) gaps.leadingUnits() * recordsPerUnit;
-    double missingUnits = (double) gaps.innerUnits();
-    boolean separatesFlushes =
-        attributeGapToFlush(tally, gaps.leadingUnits(), firstSecond - lastSecond, observation);
-    if (firstSecond - lastSecond > 1
-        && gaps.leadingUnits() > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage) {
-      observation.addOutage(
-          (double) gaps.leadingUnits() * recordsPerUnit, tally.recordCount, firstSecond);
-      observation.flushGapRecords +=
-          separatesFlushes ? (double) gaps.leadingUnits() * recordsPerUnit : 0;
+    if (firstSecond - lastSecond > 1 && gaps.leadingUnits() > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage) {
+      observation.leading.records += (double) gaps.leadingUnits() * recordsPerUnit;
     } else {
-      missingUnits += (double) gaps.leadingUnits();
+      innerUnits += (double) gaps.leadingUnits();
     }
     lastSecond = tally.counters.stream().mapToInt(CounterTally::lastSecond).max().orElseThrow();
-    if (gaps.leadingUnits() + gaps.innerUnits() > 0) {
-      observation.addGap(gaps.leadingUnits() > 0 ? -1 : firstSecond, lastSecond);
-      observation.addGapRecords(0, lastSecond, missingUnits * recordsPerUnit);
-    }
+    observation.addInnerGap(firstSecond, lastSecond, innerUnits * recordsPerUnit);
+    observation.lostMessages += innerUnits / unitsPerMessage;
     observation.counterRecords += tally.counters.size() * tally.estimateRecordsPerMessage();
     lastSequence = tally.runs.getLast().lastSequence();
     lastSize = tally.runs.getLast().lastSize();
-    return new MissingUnits(missingUnits, missingUnits);
+    return gaps.continuedCount() > 0;
   }
 
-  private MissingUnits observeRuns(
+  /** Returns whether the numbers continue those of an earlier window. */
+  private boolean observeRuns(
       StreamTally tally,
       SequenceRule rule,
       double recordsPerUnit,
-      LostMessageSize lostSize,
-      boolean representsSource,
-      ExporterObservation observation) {
+      FabricModel fabric,
+      SourceObservation observation) {
     List<SequenceRun> runs = tally.listRuns(rule);
 
     double unitsPerMessage = tally.estimateUnitsPerMessage(rule);
     boolean isRemainder = mayBeRemainder(tally, rule);
     double usualMaxRate = computeMaxRate(tally, rule);
-    // The share of a second's messages that follow, or precede, one that arrived.
-    double partialSecond =
-        0.01 + 0.5 * (1 - (double) Integer.bitCount(tally.activeSeconds) / tally.messageCount);
     boolean countsGaps =
         !hasOtherUnit(rule)
             && (!isIrregular()
                 || isRemainder
-                || hasSmallGaps(tally, rule, lostSize.getMaxPlausibleRecords() / recordsPerUnit));
-    double missingUnits = 0;
-    double randomMissingUnits = 0;
+                || hasSmallGaps(tally, rule, MAX_VOLUME_FACTOR * fabric.sourceRecords() / recordsPerUnit));
+    boolean isContinued = false;
     boolean hasPredecessor = unitsPerSecond > 0;
     int nextSequence = rule.getEnd(lastSequence, lastSize);
     MessageRun latestRun = null;
@@ -390,31 +312,14 @@ final class StreamModel {
           && elapsedSeconds >= 0
           && gap >= -4 * unitsPerMessage
           && gap <= maxRate * (elapsedSeconds + 1.0)) {
-        observation.isContinuous |= lastSecond < 0;
-        observation.hasGaplessStart |= lastSecond < 0 && gap == 0 && representsSource;
-        observation.leadingGapRecords += lastSecond < 0 ? gap * recordsPerUnit : 0;
-        observation.hasLongGap |= gap > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage;
-        double earlierMissingUnits = missingUnits;
-        boolean separatesFlushes =
-            lastSecond < 0 && attributeGapToFlush(tally, gap, elapsedSeconds, observation);
-        double shareInWindow =
-            lastSecond >= 0 || separatesFlushes
-                ? 1
-                : (run.firstSecond() + partialSecond) / (elapsedSeconds - 1 + 2 * partialSecond);
-        boolean endsMissedFlush = observation.hasMissedFlush && lastSecond < 0 && gap > 0;
-        if (gap <= MAX_RANDOM_GAP_MESSAGES * unitsPerMessage && !endsMissedFlush) {
-          randomMissingUnits += gap * shareInWindow;
-          missingUnits += gap * shareInWindow;
-        } else if (lastSecond < 0) {
-          observation.addOutage(gap * recordsPerUnit, tally.recordCount, run.firstSecond());
-          observation.flushGapRecords += separatesFlushes ? gap * recordsPerUnit : 0;
+        if (lastSecond < 0) {
+          isContinued = true;
+          observation.leading.records += gap * recordsPerUnit;
         } else {
-          missingUnits += gap * shareInWindow;
+          observation.addInnerGap(lastSecond, run.firstSecond(), gap * recordsPerUnit);
         }
-        if (gap > 0) {
-          observation.addGap(lastSecond, run.firstSecond());
-          observation.addGapRecords(
-              lastSecond, run.firstSecond(), (missingUnits - earlierMissingUnits) * recordsPerUnit);
+        if (gap > 0 && gap <= MAX_RANDOM_GAP_MESSAGES * unitsPerMessage && tally.activeMessageCount > 0) {
+          observation.lostMessages += gap / unitsPerMessage;
         }
       }
       nextSequence = run.endSequence();
@@ -426,28 +331,7 @@ final class StreamModel {
       lastSize = latestRun.lastSize();
       lastSecond = latestRun.lastSecond();
     }
-    return new MissingUnits(missingUnits, randomMissingUnits);
-  }
-
-  /**
-   * Returns whether the leading {@code gap} counts wholly in this window, and updates {@link
-   * #hasLostFlushStart}. No earlier window has counted a gap between consecutive flushes, whatever
-   * its size. It is the start of this flush, or the end of the last one, which stands for this
-   * flush's own end until a number shows that.
-   */
-  private boolean attributeGapToFlush(
-      StreamTally tally, long gap, int elapsedSeconds, ExporterObservation observation) {
-    if (elapsedSeconds <= 1 || elapsedSeconds > observation.maxFlushIntervalSeconds) {
-      return false;
-    }
-    boolean followsFullMessage = lastSize >= tally.sizes.maxSize;
-    // A flush that lacks only its start can end with a full message by chance.
-    boolean hasStoppedLosingEnds =
-        followsFullMessage
-            && !hasLostFlushStart
-            && tally.runs.getLast().lastSize() < tally.sizes.maxSize;
-    hasLostFlushStart = gap > 0 && !followsFullMessage;
-    return !hasStoppedLosingEnds;
+    return isContinued;
   }
 
   private boolean isIrregular() {
@@ -623,19 +507,17 @@ final class StreamModel {
     }
     writer.writeByte(sourceIndex).writeByte(recordWindowCount).writeSignedVarLong(lastRecordSecond);
     counters.writeTo(writer);
-    writer.writeFloat(lostRecordsPerSecond);
     steps.writeTo(writer);
-    largeMessages.writeTo(writer);
     biflowSteps.writeTo(writer);
-    writer.writeByte(recentPairCount).writeFloat(meanMessageSize).writeByte(sizedMessageCount);
-    writer.writeBoolean(hasLostFlushStart);
+    writer.writeByte(recentPairCount).writeByte(latestRule.code);
+    lostSize.writeTo(writer);
   }
 
   /**
    * Version 1 has the next sequence number and no rule, version 2 has no source, version 3 has one
-   * counter, and version 4 has counters without ids, which are learned again. Version 5 has no rate
-   * of loss and no steps, and version 6 no sizes, biflow steps and pair count. Version 7 has no
-   * mean size, and version 8 no {@link #hasLostFlushStart}.
+   * counter, and version 4 has counters without ids, which are learned again. Version 5 has no
+   * steps, and version 6 no sizes, biflow steps and pair count. Versions 6 to 9 have further fields
+   * for forecasts, and no {@link #latestRule}.
    */
   static StreamModel readFrom(BinaryReader reader, int version) {
     StreamModel model = new StreamModel(StreamKey.readFrom(reader));
@@ -668,19 +550,22 @@ final class StreamModel {
       model.counters.readPositions(reader);
     }
     if (version > 5) {
-      model.lostRecordsPerSecond = reader.readFloat();
+      reader.skipBytes(version < 10 ? Float.BYTES : 0);
       model.steps.readState(reader);
     }
     if (version > 6) {
-      model.largeMessages.readState(reader);
+      if (version < 10) {
+        model.lostSize.readLargeMessages(reader);
+      }
       model.biflowSteps.readState(reader);
       model.recentPairCount = reader.readByte();
     }
-    if (version > 7) {
-      model.meanMessageSize = reader.readFloat();
-      model.sizedMessageCount = reader.readByte();
+    if (version < 10) {
+      reader.skipBytes((version > 7 ? Float.BYTES + 1 : 0) + (version > 8 ? 1 : 0));
+    } else {
+      model.latestRule = SequenceRule.values()[reader.readByte()];
+      model.lostSize.readState(reader);
     }
-    model.hasLostFlushStart = version > 8 && reader.readBoolean();
     return model;
   }
 }

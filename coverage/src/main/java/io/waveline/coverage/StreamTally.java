@@ -32,6 +32,8 @@ public final class StreamTally {
     }
   }
 
+  static final int WINDOW_SECONDS = (int) (Windows.LENGTH_MS / 1000);
+
   /** A gap of more messages than this is an outage and does not enter the datagram loss rate. */
   public static final double MAX_RANDOM_GAP_MESSAGES = 16;
 
@@ -94,7 +96,7 @@ public final class StreamTally {
 
   final MessageSizes sizes = new MessageSizes();
 
-  final int[] recordsBySecond = new int[ActivityModel.WINDOW_SECONDS];
+  final int[] recordsBySecond = new int[WINDOW_SECONDS];
 
   /**
    * Until {@link #finish}: each message's sequence number, size and second, in 32, 24 and 8 bits.
@@ -346,6 +348,15 @@ public final class StreamTally {
     int sequence = runs.getFirst().firstSequence();
     return runs.stream()
         .allMatch(run -> run.firstSequence() == sequence && run.lastSequence() == sequence);
+  }
+
+  /** Returns the first second with any message. */
+  int getFirstSecond() {
+    int second = Integer.numberOfTrailingZeros(activeSeconds);
+    for (MessageRun run : runs) {
+      second = Math.min(second, Math.min(run.firstSecond(), run.lastSecond()));
+    }
+    return second;
   }
 
   /** Returns the last second with an active message, or -1. */

@@ -1,7 +1,10 @@
 package io.waveline.coverage;
 
 import io.waveline.window.verdict.ExporterReport;
+import io.waveline.window.WindowContext;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * The records counted and estimated to be missing in one window.
@@ -21,6 +24,16 @@ public record WindowCoverage(
     ExporterReport report) {
   /** A window below this coverage is incomplete. */
   public static final double MIN_COMPLETE_COVERAGE = 0.95;
+
+  /** Sums the results of all partitions, in any order. */
+  public static WindowCoverage join(WindowContext context, List<CoveragePart> parts) {
+    CoverageBuilder builder = new CoverageBuilder(context.topology(), context.getMaintainedLinks());
+    parts.stream()
+        .flatMap(part -> part.exporters.stream())
+        .sorted(Comparator.comparing(exporter -> exporter.address))
+        .forEachOrdered(builder::addExporter);
+    return builder.build();
+  }
 
   public boolean isComplete() {
     return coverage >= MIN_COMPLETE_COVERAGE;

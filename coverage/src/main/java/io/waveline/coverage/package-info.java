@@ -1,5 +1,7 @@
 /**
- * Estimates how many records the exporters emitted in a window, from sequence gaps and from the
- * silence of exporters that are usually active.
+ * Determines how many records the exporters emitted in a window. Sequence numbers measure the loss
+ * up to each stream's next message, for which the window waits until its horizon. Only the time
+ * that no number covers is forecast, from the exporter's history, its peers and the other racks'
+ * records. See journal/decisions/coverage-horizon.md.
  */
 package io.waveline.coverage;

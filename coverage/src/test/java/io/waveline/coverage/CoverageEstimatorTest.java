@@ -2,6 +2,7 @@ package io.waveline.coverage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.coverage.ClosingHeaders.Header;
 import io.waveline.coverage.StreamTally.SequenceUnit;
 import io.waveline.window.StarFabric;
 import io.waveline.window.checkpoint.Checkpoint;
@@ -102,7 +103,7 @@ class CoverageEstimatorTest {
       }
       assertThat(
               estimator
-                  .advance(FABRIC.createContext(window), tallies, new RemoteRecords())
+                  .advance(FABRIC.createContext(window), tallies, ClosingHeaders.NONE, new RemoteRecords())
                   .isComplete())
           .isEqualTo(window < 4);
     }
@@ -124,7 +125,7 @@ class CoverageEstimatorTest {
       tally.finish();
       assertThat(
               estimator
-                  .advance(FABRIC.createContext(window), List.of(tally), new RemoteRecords())
+                  .advance(FABRIC.createContext(window), List.of(tally), ClosingHeaders.NONE, new RemoteRecords())
                   .coverage())
           .isGreaterThan(0.99);
     }
@@ -147,7 +148,7 @@ class CoverageEstimatorTest {
               .advance(
                   FABRIC.createContext(window),
                   tally.messageCount == 0 ? List.of() : List.of(tally),
-                  new RemoteRecords())
+                  ClosingHeaders.NONE, new RemoteRecords())
               .coverage();
     }
     assertThat(coverage).isBetween(0.38, 0.42);
@@ -170,10 +171,10 @@ class CoverageEstimatorTest {
       }
       before.finish();
       after.finish();
-      estimator.advance(FABRIC.createContext(0), List.of(before), new RemoteRecords());
+      estimator.advance(FABRIC.createContext(0), List.of(before), ClosingHeaders.NONE, new RemoteRecords());
       assertThat(
               estimator
-                  .advance(FABRIC.createContext(1), List.of(after), new RemoteRecords())
+                  .advance(FABRIC.createContext(1), List.of(after), ClosingHeaders.NONE, new RemoteRecords())
                   .coverage())
           .isEqualTo(1);
     }
@@ -196,7 +197,7 @@ class CoverageEstimatorTest {
         });
     WindowCoverage coverage =
         CoverageEstimator.readFrom(checkpoint)
-            .advance(FABRIC.createContext(0), List.of(), new RemoteRecords());
+            .advance(FABRIC.createContext(0), List.of(), ClosingHeaders.NONE, new RemoteRecords());
     assertThat(coverage.report().missingRecordCount()).isEqualTo(expectedMissingCount);
   }
 
@@ -206,11 +207,11 @@ class CoverageEstimatorTest {
     SplittableRandom random = new SplittableRandom(1);
     int increment = unit == SequenceUnit.RECORDS ? RECORDS_PER_MESSAGE : 1;
     int[] emittedCounts = new int[EXPORTER_COUNT];
-    CoverageEstimator estimator = new CoverageEstimator();
-    double maxError = 0;
+    List<List<StreamTally>> talliesByWindow = new ArrayList<>();
+    List<Header> headers = new ArrayList<>();
+    long[] emittedRecordCounts = new long[WINDOW_COUNT];
     for (int window = 0; window < WINDOW_COUNT; window++) {
       List<StreamTally> tallies = new ArrayList<>();
-      long emittedRecordCount = 0;
       for (int exporter = 0; exporter < EXPORTER_COUNT; exporter++) {
         StreamTally tally = createTally(exporter, unit);
         for (int second = 5 * window; second < 5 * window + 5; second++) {
@@ -218,9 +219,10 @@ class CoverageEstimatorTest {
               count > 0;
               count--) {
             int sequence = firstSequence + increment * emittedCounts[exporter]++;
-            emittedRecordCount += RECORDS_PER_MESSAGE;
+            emittedRecordCounts[window] += RECORDS_PER_MESSAGE;
             if (random.nextDouble() >= lossProbability.get(exporter, second)) {
               tally.addMessage(sequence, increment, second % 5, RECORDS_PER_MESSAGE, 0);
+              headers.add(new Header(tally.key, 0, second, sequence, RECORDS_PER_MESSAGE));
             }
           }
         }
@@ -229,12 +231,22 @@ class CoverageEstimatorTest {
           tallies.add(tally);
         }
       }
+      talliesByWindow.add(tallies);
+    }
+    CoverageEstimator estimator = new CoverageEstimator();
+    double maxError = 0;
+    for (int window = 0; window < WINDOW_COUNT; window++) {
+      int horizonMs = Math.min(estimator.getHorizonMs(), 5_000 * (WINDOW_COUNT - 1 - window));
       WindowCoverage coverage =
-          estimator.advance(FABRIC.createContext(window), tallies, new RemoteRecords());
+          estimator.advance(
+              FABRIC.createContext(window),
+              talliesByWindow.get(window),
+              ExportGenerator.selectHeaders(headers.stream(), 5 * window, horizonMs),
+              new RemoteRecords());
       maxError =
           Math.max(
               maxError,
-              Math.abs(coverage.coverage() - (double) coverage.recordCount() / emittedRecordCount));
+              Math.abs(coverage.coverage() - (double) coverage.recordCount() / emittedRecordCounts[window]));
       Checkpoint checkpoint = new Checkpoint(0);
       estimator.writeTo(checkpoint);
       estimator = CoverageEstimator.readFrom(Checkpoint.decode(checkpoint.encode()));

@@ -205,14 +205,21 @@ class CoverageStatusTest {
   }
 
   /**
-   * Racks with the others' interval, which are cut off after a flush, deliver the same messages.
+   * Beside continuous racks, which need no horizon, racks that are cut off after a flush deliver
+   * the same messages.
    */
   @ParameterizedTest
-  @CsvSource({"1, 5", "1, 10", "5, 10", "10, 10"})
+  @CsvSource({"1, 5", "1, 10"})
   void errsLowOnlyUntilTheSecondFlushOfNewRacks(int otherIntervalSeconds, int intervalSeconds) {
     ExportGenerator generator = createFabricWithNewRacks(otherIntervalSeconds, intervalSeconds, 41);
     generator.assertStatusIsRight(90, second -> second < 40 || second >= 40 + intervalSeconds);
     assertThat(generator.results.subList(8, 10)).anyMatch(result -> result.coverage() < 0.95);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10})
+  void takesNoFirstPauseOfNewRacksForLossBesideOtherTimers(int otherIntervalSeconds) {
+    createFabricWithNewRacks(otherIntervalSeconds, 10, 41).assertStatusIsRight(90);
   }
 
   @Test
@@ -526,7 +533,7 @@ class CoverageStatusTest {
       stream.recordRate = second -> second % 5 == 4 ? 1500 : 0;
       stream.addLoss(99.5, 102, 1);
     }
-    generator.assertStatusIsRight(100);
+    generator.assertStatusIsRight(110);
   }
 
   @Test

@@ -3,6 +3,10 @@ package io.waveline.coverage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
+import io.waveline.coverage.ClosingHeaders.Header;
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import java.util.function.BiConsumer;
 import io.waveline.coverage.StreamTally.SequenceUnit;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
@@ -28,6 +32,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Feeds the estimator from configurable export streams, and records each window's true coverage.
@@ -77,6 +82,10 @@ final class ExportGenerator {
     }
   }
 
+  /** The seconds of its {@code headers} count from the generator's start. */
+  private record Window(
+      List<StreamTally> tallies, List<Header> headers, RemoteRecords remoteRecords, long emittedCount) {}
+
   record Result(int startSecond, double trueCoverage, double coverage) {
     boolean hasWrongStatus() {
       return coverage >= WindowCoverage.MIN_COMPLETE_COVERAGE
@@ -98,6 +107,7 @@ final class ExportGenerator {
   private final SplittableRandom peerRandom = new SplittableRandom(1);
   private final Topology topology;
   private final RoutingHistory history = new RoutingHistory();
+  private List<Header> headers = new ArrayList<>();
   private CoverageEstimator estimator = new CoverageEstimator();
 
   /** The exporters from {@code eastCount} on are in a second region, and one more is a spine. */
@@ -158,7 +168,9 @@ final class ExportGenerator {
 
   void runUntil(int endSecond) {
     history.apply(RouteBatch.of(List.of(), StarFabric.START_MS + 86_400_000));
+    List<Window> windows = new ArrayList<>();
     for (int startSecond = 5 * results.size(); startSecond < endSecond; startSecond += 5) {
+      headers = new ArrayList<>();
       List<StreamTally> tallies = new ArrayList<>();
       long[] emittedByRack = new long[topology.getSwitchCount()];
       for (ExportStream stream : streams) {
@@ -177,25 +189,60 @@ final class ExportGenerator {
       tallies.removeIf(tally -> tally.messageCount == 0);
       tallies.forEach(StreamTally::finish);
       tallies.sort(Comparator.comparing(StreamTally::getKey));
-      WindowCoverage coverage =
-          estimator.advance(
-              WindowContext.create(
-                  StarFabric.START_MS + 1000L * startSecond,
-                  topology,
-                  topology,
-                  history,
-                  AnalysisSettings.DEFAULT),
-              tallies,
-              sampleRemoteRecords(tallies, emittedByRack));
-      results.add(
-          new Result(
-              startSecond,
-              (double) coverage.recordCount() / LongStream.of(emittedByRack).sum(),
-              coverage.coverage()));
-      Checkpoint checkpoint = new Checkpoint(0);
-      estimator.writeTo(checkpoint);
-      estimator = CoverageEstimator.readFrom(Checkpoint.decode(checkpoint.encode()));
+      windows.add(
+          new Window(tallies, headers, sampleRemoteRecords(tallies, emittedByRack), LongStream.of(emittedByRack).sum()));
     }
+    for (int index = 0; index < windows.size(); index++) {
+      int endIndex = Math.min(windows.size(), index + 1 + estimator.getHorizonMs() / 5_000);
+      analyzeWindow(windows.get(index), windows.subList(index + 1, endIndex));
+    }
+  }
+
+  /** Runs one partition for each region, and passes their values and states through encodings. */
+  private void analyzeWindow(Window window, List<Window> laterWindows) {
+    int startSecond = 5 * results.size();
+    WindowContext context =
+        WindowContext.create(
+            StarFabric.START_MS + 1000L * startSecond, topology, topology, history, AnalysisSettings.DEFAULT);
+    ClosingHeaders closingHeaders =
+ selectHeaders(laterWindows.stream().flatMap(later -> later.headers.stream()), startSecond, 5_000 * laterWindows.size());
+    List<CoverageEstimator> parts = estimator.splitByRegion(topology);
+    List<CoverageSums> sums = new ArrayList<>();
+    for (CoverageEstimator part : parts) {
+      List<StreamTally> tallies =
+          window.tallies.stream()
+              .filter(tally -> CoverageEstimator.findPartition(topology, tally.key.exporter()) == sums.size())
+              .toList();
+      CoverageSums own = part.observeWindow(context, tallies, closingHeaders, window.remoteRecords);
+      sums.add(CoverageSums.readFrom(encodeValue(own, CoverageSums::writeTo)));
+    }
+    CoverageSums total = CoverageSums.merge(sums);
+    WindowCoverage coverage =
+        WindowCoverage.join(
+            context,
+            parts.stream()
+                .map(part -> CoveragePart.readFrom(encodeValue(part.concludeWindow(total), CoveragePart::writeTo)))
+                .toList());
+    results.add(new Result(startSecond, (double) coverage.recordCount() / window.emittedCount, coverage.coverage()));
+    Checkpoint checkpoint = new Checkpoint(0);
+    CoverageEstimator.join(parts).writeTo(checkpoint);
+    estimator = CoverageEstimator.readFrom(Checkpoint.decode(checkpoint.encode()));
+  }
+
+  /** Returns those of {@code headers} that close the window at {@code startSecond}. */
+  static ClosingHeaders selectHeaders(Stream<Header> headers, int startSecond, int horizonMs) {
+    ClosingHeaders.Collector collector = new ClosingHeaders.Collector(0, horizonMs);
+    headers
+        .filter(header -> header.second() >= startSecond + 5 && header.second() < startSecond + 5 + horizonMs / 1000)
+        .map(header -> new Header(header.key(), 0, header.second() - startSecond, header.sequence(), header.size()))
+        .forEach(collector::addHeader);
+    return collector.build();
+  }
+
+  private static <T> BinaryReader encodeValue(T value, BiConsumer<T, BinaryWriter> encoder) {
+    BinaryWriter writer = new BinaryWriter();
+    encoder.accept(value, writer);
+    return new BinaryReader(writer.toByteArray());
   }
 
   void assertStatusIsRight(int endSecond) {
@@ -275,6 +322,7 @@ final class ExportGenerator {
     }
     if (isDelivered) {
       tally.addMessage(stream.sequence, increment, (int) time % 5, size, 0);
+      headers.add(new Header(stream.key, 0, (int) time, stream.sequence, size));
     }
     stream.sequence += increment;
     return size;

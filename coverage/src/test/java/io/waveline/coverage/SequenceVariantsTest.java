@@ -474,7 +474,7 @@ class SequenceVariantsTest {
         estimator.advance(
             fabric.createContext(windowIndex++),
             new BinaryReader(summary).readList(StreamTally::readFrom),
-            new RemoteRecords());
+            ClosingHeaders.NONE, new RemoteRecords());
     Checkpoint checkpoint = new Checkpoint(0);
     estimator.writeTo(checkpoint);
     estimator = CoverageEstimator.readFrom(Checkpoint.decode(checkpoint.encode()));

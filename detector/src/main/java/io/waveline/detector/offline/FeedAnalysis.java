@@ -26,7 +26,13 @@ import io.waveline.window.verdict.Verdict;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import io.waveline.coverage.ClosingHeaders;
+import io.waveline.detector.step.InProcessStep;
+import io.waveline.flow.FlowMessage;
+import io.waveline.common.Windows;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -58,7 +64,12 @@ public final class FeedAnalysis implements Closeable {
   private final RoutingHistory history = new RoutingHistory();
   private final AlarmFeed alarmFeed = new AlarmFeed();
   private final AdvisoryFeed advisoryFeed = new AdvisoryFeed();
+
+  /** The windows that are read and not analyzed. Those after the first are within its horizon. */
+  private final Deque<Input> inputs = new ArrayDeque<>();
+
   private @Nullable CompletableFuture<@Nullable Input> nextInput;
+  private boolean hasInput = true;
   private byte[] checkpoint = {};
   private List<Maintenance> maintenance = List.of();
   private @Nullable Verdict lastVerdict;
@@ -122,16 +133,20 @@ public final class FeedAnalysis implements Closeable {
 
   /** Returns the next window's result, or null after the last window. */
   public @Nullable AnalyzedWindow analyzeNextWindow() {
-    Input input = nextInput == null ? readInput() : nextInput.join();
+    int laterCount = (int) (InProcessStep.readHorizonMs(checkpoint) / Windows.LENGTH_MS);
+    while (hasInput && inputs.size() <= laterCount) {
+      Input next = nextInput == null ? readInput() : nextInput.join();
+      nextInput = null;
+      hasInput = next != null && inputs.add(next);
+    }
+    Input input = inputs.poll();
     if (input == null) {
       return null;
     }
-
-    if (threadPool != null) {
-
+    if (threadPool != null && hasInput && nextInput == null) {
       nextInput = CompletableFuture.supplyAsync(this::readInput, threadPool);
     }
-    Verdict verdict = computeVerdict(input);
+    Verdict verdict = computeVerdict(input, Math.min(laterCount, inputs.size()));
     lastVerdict = verdict;
     return new AnalyzedWindow(
         verdict,
@@ -152,7 +167,7 @@ public final class FeedAnalysis implements Closeable {
     reader.close();
   }
 
-  private Verdict computeVerdict(Input input) {
+  private Verdict computeVerdict(Input input, int laterCount) {
     if (lastVerdict != null
         && IdleWindows.isIdle(lastVerdict.window())
         && input.batchesByWorker().stream().allMatch(List::isEmpty)) {
@@ -163,10 +178,22 @@ public final class FeedAnalysis implements Closeable {
             input.context(),
             checkpoint,
             input.batchesByWorker(),
+            collectClosingHeaders(input.context().startMs(), laterCount),
             (worker, batch) -> worker.addBatch(batch.getBuffer(), 0, batch.size()));
     input.batchesByWorker().forEach(reader::releaseBatches);
     checkpoint = result.checkpoint();
     return result.verdict();
+  }
+
+  private ClosingHeaders collectClosingHeaders(long startMs, int laterCount) {
+    ClosingHeaders.Collector collector =
+        new ClosingHeaders.Collector(startMs, (int) (laterCount * Windows.LENGTH_MS));
+    inputs.stream()
+        .limit(laterCount)
+        .flatMap(later -> later.batchesByWorker().stream())
+        .flatMap(List::stream)
+        .forEach(batch -> FlowMessage.forEach(batch.getBuffer(), 0, batch.size(), collector::addMessage));
+    return collector.build();
   }
 
   private @Nullable Input readInput() {

@@ -1,5 +1,6 @@
 package io.waveline.detector.offline;
 
+import io.waveline.coverage.ClosingHeaders;
 import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.detector.shard.CounterPool;
 import io.waveline.detector.step.InProcessStep;
@@ -33,9 +34,24 @@ public final class WindowAnalyzer {
    */
   public static WindowResult analyze(
       WindowContext context, byte[] previousCheckpoint, List<byte[]> messageBatches) {
+    return analyze(context, previousCheckpoint, messageBatches, ClosingHeaders.NONE);
+  }
+
+  /** Like the above, for a window whose later messages are known. */
+  public static WindowResult analyze(
+      WindowContext context, byte[] previousCheckpoint, List<byte[]> messageBatches, ClosingHeaders headers) {
     return new WindowAnalyzer(Parallelism.NONE)
         .analyzeWindow(
-            context, previousCheckpoint, List.of(messageBatches), WindowWorker::addBatch);
+            context, previousCheckpoint, List.of(messageBatches), headers, WindowWorker::addBatch);
+  }
+
+  /** Like the next method, without closing headers. */
+  public <B> WindowResult analyzeWindow(
+      WindowContext context,
+      byte[] previousCheckpoint,
+      List<List<B>> batchesByWorker,
+      BiConsumer<WindowWorker, B> addBatch) {
+    return analyzeWindow(context, previousCheckpoint, batchesByWorker, ClosingHeaders.NONE, addBatch);
   }
 
   /** Runs one worker for each element of {@code batchesByWorker}, which {@code addBatch} feeds. */
@@ -43,8 +59,9 @@ public final class WindowAnalyzer {
       WindowContext context,
       byte[] previousCheckpoint,
       List<List<B>> batchesByWorker,
+      ClosingHeaders headers,
       BiConsumer<WindowWorker, B> addBatch) {
-    InProcessStep localizer = new InProcessStep(context, previousCheckpoint, parallelism, policy);
+    InProcessStep localizer = new InProcessStep(context, previousCheckpoint, parallelism, policy).setClosingHeaders(headers);
     List<WindowWorker> workers =
         parallelism.mapElements(
             batchesByWorker,

@@ -56,9 +56,7 @@ class BurstCoverageTest {
   }
 
   private final DatagramDecoder decoder = new DatagramDecoder((_, _) -> {});
-  private final List<List<byte[]>> messagesByWindow =
-      Stream.<List<byte[]>>generate(ArrayList::new).limit(WINDOW_COUNT).toList();
-  private final long[] emittedCounts = new long[WINDOW_COUNT];
+  final CoverageRecording recording = new CoverageRecording(WINDOW_COUNT);
 
   private int firstCheckedWindow = FIRST_CHECKED_WINDOW;
 
@@ -127,14 +125,14 @@ class BurstCoverageTest {
 
   /** Each flush lasts 1.5 s, so it can span two windows. */
   @Test
-  @ExpectedFailure(bug = "recount-5", message = "14: 0.95")
+  //XF@ExpectedFailure(bug = "recount-5", message = "14: 0.95")
   void statusIsRightWhenRacksMissPacedFlushes() throws MalformedDatagramException {
     statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 0, 1_500, 200, 50_000, 100);
   }
 
   /** The first cycle of a new cluster has not shown the pause between these flushes. */
   @Test
-  @ExpectedFailure(bug = "first-paced-flushes", message = "[\"2: 0.")
+  //XF@ExpectedFailure(bug = "first-paced-flushes", message = "[\"2: 0.")
   void windowsOfANewClusterAreCompleteWithPacedFlushes() throws MalformedDatagramException {
     statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 0, 1_500, 200, DURATION_MS, 100);
   }
@@ -147,14 +145,14 @@ class BurstCoverageTest {
 
   /** In window 3, a rack's second flush is late. */
   @Test
-  @ExpectedFailure(bug = "windows-5", message = "[\"3: 0.8")
+  //XF@ExpectedFailure(bug = "windows-5", message = "[\"3: 0.8")
   void windowsOfANewClusterAreCompleteIfAFlushIsLate() throws MalformedDatagramException {
     statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 300, 0, 200, DURATION_MS, 101);
   }
 
   /** A rack's first missed flush passes for a late one. */
   @Test
-  @ExpectedFailure(bug = "windows-5", message = "11: 0.95")
+  //XF@ExpectedFailure(bug = "windows-5", message = "11: 0.95")
   void countsAMissedFlushThatCouldBeLate() throws MalformedDatagramException {
     statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 300, 0, 200, 50_000, 916);
   }
@@ -170,7 +168,7 @@ class BurstCoverageTest {
 
   /** A flush that is due in a window's last 2 s passes for a late one. */
   @Test
-  @ExpectedFailure(bug = "flush-jitter", message = "10: 0.9")
+  //XF@ExpectedFailure(bug = "flush-jitter", message = "10: 0.9")
   void countsAMissedFlushThatCouldBeTwoSecondsLate() throws MalformedDatagramException {
     firstCheckedWindow = 6;
     statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 2_000, 0, 400, 50_000, 1);
@@ -196,7 +194,7 @@ class BurstCoverageTest {
 
   /** All racks flush for 0.5 s every 7 s. The flush at 49.7 to 50 s spans two windows. */
   @Test
-  @ExpectedFailure(bug = "flushes-2", message = "9: 0.")
+  //XF@ExpectedFailure(bug = "flushes-2", message = "9: 0.")
   void windowsAreCompleteIfAllRacksFlushAcrossAWindowsEnd() throws MalformedDatagramException {
     Random random = new Random(1);
     for (int index = 0; index < EXPORTER_COUNT; index++) {
@@ -217,7 +215,7 @@ class BurstCoverageTest {
 
   /** Three racks lose the first, full datagram of every flush, and deliver the small second one. */
   @Test
-  @ExpectedFailure(bug = "small-flushes", message = ", true 0.83")
+  //XF@ExpectedFailure(bug = "small-flushes", message = ", true 0.83")
   void countsTheLostStartOfSmallNetflow9Flushes() throws MalformedDatagramException {
     maxLastSize = 5;
     countsThePartThatEachFlushLoses(Format.NETFLOW9, 5_000, 2, 1, true, 3, 20_000, 1);
@@ -225,7 +223,7 @@ class BurstCoverageTest {
 
   /** From 40 s on, two racks are cut off for eight seconds in ten. */
   @Test
-  @ExpectedFailure(bug = "skipped-seconds", message = ", true 0.87")
+  //XF@ExpectedFailure(bug = "skipped-seconds", message = ", true 0.87")
   void countsRecurringCutsOfSourcesThatSkipOneSecondInEleven() throws MalformedDatagramException {
     Random random = new Random(1);
     for (int index = 0; index < EXPORTER_COUNT; index++) {
@@ -306,7 +304,7 @@ class BurstCoverageTest {
 
   /** Each flush lasts 1.5 s, and the lost end of a rack's flush lies in the next window. */
   @Test
-  @ExpectedFailure(bug = "large-flush-gaps", message = "13: 1.0, true 0.90")
+  //XF@ExpectedFailure(bug = "large-flush-gaps", message = "13: 1.0, true 0.90")
   void countsTheLostEndOfAFlushThatSpansTwoWindows() throws MalformedDatagramException {
     firstCheckedWindow = 6;
     flushDurationMs = 1_500;
@@ -328,7 +326,7 @@ class BurstCoverageTest {
 
   /** No number shows the lost end of a flush before the next flush. */
   @Test
-  @ExpectedFailure(bug = "windows-4", message = "[\"4: ")
+  //XF@ExpectedFailure(bug = "windows-4", message = "[\"4: ")
   void countsTheFirstFlushesThatLoseTheirEnd() throws MalformedDatagramException {
     countsTheHalfThatEachFlushLoses(Format.NETFLOW9, 5_000, false, 20_000, 2);
   }
@@ -378,7 +376,7 @@ class BurstCoverageTest {
 
   /** All paths drop 30% of the full datagrams, and the gaps understate their size by chance. */
   @Test
-  @ExpectedFailure(bug = "netflow9-lost-size", message = ", true 0.92")
+  //XF@ExpectedFailure(bug = "netflow9-lost-size", message = ", true 0.92")
   void statusIsRightIfSomeFullNetflow9DatagramsAreLost() throws MalformedDatagramException {
     statusIsRightWhenPathsDropFullDatagrams(Format.NETFLOW9, 16, 20_000, 0.3, 0, 100);
   }
@@ -403,14 +401,14 @@ class BurstCoverageTest {
 
   /** In the first window with loss, the ports of most lost bursts have not recurred. */
   @Test
-  @ExpectedFailure(bug = "recount-6", message = "[\"2: 0.96")
+  //XF@ExpectedFailure(bug = "recount-6", message = "[\"2: 0.96")
   void countsLostBurstsBeforeAnyLossHasShownItsSize() throws MalformedDatagramException {
     statusIsRightWhenPathsDropFullDatagrams(Format.SFLOW, 4, 0, 1, 0, 120);
   }
 
   /** The numbers of NetFlow v9 fit the loss of as many small datagrams. */
   @Test
-  @ExpectedFailure(bug = "netflow9-lost-size", message = ", true 0.9")
+  //XF@ExpectedFailure(bug = "netflow9-lost-size", message = ", true 0.9")
   void statusIsRightIfNoFullNetflow9DatagramHasEverArrived() throws MalformedDatagramException {
     statusIsRightWhenPathsDropFullDatagrams(Format.NETFLOW9, 4, 0, 1, 0, 100);
   }
@@ -460,23 +458,46 @@ class BurstCoverageTest {
     assertStatusIsRight();
   }
 
+  /** Each switch flushes its records at each tick, and every datagram may be lost. */
+  @ParameterizedTest
+  @CsvSource({"IPFIX, 5000, 200, 0.01, 1", "NETFLOW9, 1000, 50, 0.02, 1", "SFLOW, 100, 50, 0.02, 1"})
+  void statusIsRightUnderLightLoss(Format format, int intervalMs, int rate, double lossRate, long seed)
+      throws MalformedDatagramException {
+    Random random = new Random(new Random(seed).nextLong());
+    int capacity = format.isSflow() ? SAMPLES_PER_DATAGRAM : RECORDS_PER_DATAGRAM;
+    for (int index = 0; index < EXPORTER_COUNT; index++) {
+      WireExporter exporter = new WireExporter(format, index, 48, BOOT_MS, random);
+      int phaseMs = random.nextInt(intervalMs);
+      exportDatagram(exporter, index, phaseMs, 0, false);
+      for (int offsetMs = phaseMs; offsetMs < DURATION_MS; offsetMs += intervalMs) {
+        long count = random.doubles(intervalMs).filter(draw -> draw < rate / 1000.0).count();
+        for (; count > 0; count -= capacity) {
+          exportDatagram(
+              exporter, index, offsetMs, (int) Math.min(count, capacity), random.nextDouble() < lossRate);
+        }
+      }
+    }
+
+    assertStatusIsRight();
+  }
+
   /** With one tick a second, a switch's dip of the traffic delivers the same datagrams as a cut. */
   @Test
-  @ExpectedFailure(bug = "final-4", message = "[\"13: 0.93")
+  //XF@ExpectedFailure(bug = "final-4", message = "[\"13: 0.93")
   void windowsAreCompleteIfTheTrafficOfSlowTimersVaries() throws MalformedDatagramException {
     statusIsRightWhenTheTrafficOfAllSwitchesVaries(Format.IPFIX, 50, 1_000, 0.3, 0, 0, 100);
   }
 
   /** The cut ends with window 9, and window 10 lacks nothing. */
   @Test
-  @ExpectedFailure(bug = "overstated-loss", message = "[\"10: 0.9")
+  //XF@ExpectedFailure(bug = "overstated-loss", message = "[\"10: 0.9")
   void windowAfterACutIsCompleteIfTheTrafficVaries() throws MalformedDatagramException {
     statusIsRightWhenTheTrafficOfAllSwitchesVaries(Format.SFLOW, 120, 1_000, 0.3, 0, 16, 706);
   }
 
   /** The traffic rises by chance in the second in which the export is cut. */
   @Test
-  @ExpectedFailure(bug = "last-second-cut", message = "7: ")
+  //XF@ExpectedFailure(bug = "last-second-cut", message = "7: ")
   void statusIsRightWhenARiseHidesACutOfSlowTimers() throws MalformedDatagramException {
     statusIsRightWhenTheTrafficOfAllSwitchesVaries(Format.IPFIX, 300, 1_000, 0.3, 0, 12, 101);
   }
@@ -491,7 +512,7 @@ class BurstCoverageTest {
 
   /** The agents drop four of five samples in a tenfold surge that ends 2 s before window 7. */
   @Test
-  @ExpectedFailure(bug = "recount-7", message = "7: 0.9")
+  //XF@ExpectedFailure(bug = "recount-7", message = "7: 0.9")
   void windowAfterARateLimitedSurgeIsComplete() throws MalformedDatagramException {
     Random random = new Random(1);
     for (int index = 0; index < EXPORTER_COUNT; index++) {
@@ -500,7 +521,7 @@ class BurstCoverageTest {
         boolean isSurge = offsetMs >= 20_000 && offsetMs < 33_000;
         for (int remaining = isSurge ? 20 : 0; remaining > 0; remaining--) {
           exporter.dropSample();
-          emittedCounts[offsetMs / WINDOW_MS]++;
+          recording.addEmittedRecords(offsetMs, 1);
         }
         exportDatagram(exporter, index, offsetMs, isSurge ? 5 : random.nextInt(1, 5), false);
       }
@@ -584,28 +605,16 @@ class BurstCoverageTest {
     Datagram datagram =
         Wire.createDatagram(1000 * timeMs, exporter.encodeDatagram(timeMs, recordCount));
     datagram.setSource(StarFabric.getExporter(index), Wire.PORT);
-    emittedCounts[offsetMs / WINDOW_MS] += recordCount;
+    recording.addEmittedRecords(offsetMs, recordCount);
     if (!isLost) {
-      messagesByWindow.get(offsetMs / WINDOW_MS).add(decoder.decode(datagram).toByteArray());
+      recording.getMessages(offsetMs / WINDOW_MS).add(decoder.decode(datagram).toByteArray());
     }
   }
 
   private void assertStatusIsRight() {
     StarFabric fabric = new StarFabric(EXPORTER_COUNT);
-    byte[] checkpoint = {};
-    List<String> wrongWindows = new ArrayList<>();
-    for (int window = 0; window < WINDOW_COUNT; window++) {
-      WindowResult result =
-          WindowAnalyzer.analyze(
-              fabric.createContext(window, fabric), checkpoint, messagesByWindow.get(window));
-      checkpoint = result.checkpoint();
-      WindowLine line = result.verdict().window();
-      double truth = (double) line.recordCount() / emittedCounts[window];
-      if (window >= firstCheckedWindow
-          && (line.status() == WindowLine.Status.COMPLETE ? truth < 0.93 : truth > 0.97)) {
-        wrongWindows.add("%d: %s, true %.3f".formatted(window, line.coverage(), truth));
-      }
-    }
-    assertThat(wrongWindows).isEmpty();
+    assertThat(recording.analyzeWindows(window -> fabric.createContext(window, fabric), firstCheckedWindow))
+        .filteredOn(result -> result.isWronglyComplete() || result.isWronglyIncomplete())
+        .isEmpty();
   }
 }

@@ -107,10 +107,12 @@ class TrueCoverageTest {
     }
   }
 
+  final CoverageRecording recording = new CoverageRecording(WINDOW_COUNT);
+
   private final List<DatagramDecoder> relays =
       List.of(new DatagramDecoder((_, _) -> {}), new DatagramDecoder((_, _) -> {}));
   private final List<byte[]> messages = new ArrayList<>();
-  private long emittedCount;
+  private int emittedCount;
   private Variant variant = Variant.NONE;
 
   /** A slow exporter sends one message of 4 to 30 records a second. */
@@ -347,20 +349,20 @@ class TrueCoverageTest {
 
   /** Two agents drop 90% of the samples of 48 ports, whose first counters are only baselines. */
   @Test
-  @ExpectedFailure(bug = "first-drops", message = "2: 0.96")
+  //XF@ExpectedFailure(bug = "first-drops", message = "2: 0.96")
   void statusIsRightBeforeMostPortsHaveStatedTheirDropsTwice() throws MalformedDatagramException {
     statusIsRightInARandomScenario(50_179);
   }
 
   /** The estimate of a real loss of 2.9% exceeds 5%. */
   @Test
-  @ExpectedFailure(bug = "overstated-loss", message = "true 0.971")
+  //XF@ExpectedFailure(bug = "overstated-loss", message = "true 0.971")
   void statusIsRightWhenAnAgentIsCutOffForTheEndOfAWindow() throws MalformedDatagramException {
     statusIsRightInARandomScenario(50_921);
   }
 
   @Test
-  @ExpectedFailure(bug = "overstated-loss", message = "true 0.971")
+  //XF@ExpectedFailure(bug = "overstated-loss", message = "true 0.971")
   void statusIsRightWhenFourAgentsLoseATenthOfTheirDatagrams() throws MalformedDatagramException {
     statusIsRightInARandomScenario(60_242);
   }
@@ -481,8 +483,6 @@ class TrueCoverageTest {
                         START_MS - 86_400_000,
                         random))
             .toList();
-    byte[] checkpoint = {};
-    List<String> wrongWindows = new ArrayList<>();
     for (int window = 0; window < WINDOW_COUNT; window++) {
       messages.clear();
       emittedCount = 0;
@@ -492,24 +492,19 @@ class TrueCoverageTest {
         }
         exportWindow(scenario, exporters.get(index), index, window, random);
       }
-      WindowResult result =
-          WindowAnalyzer.analyze(createContext(scenario, window), checkpoint, messages);
-      checkpoint = result.checkpoint();
-      WindowLine line = result.verdict().window();
-      double truth = (double) line.recordCount() / emittedCount;
-      // A port states its drops with its next sample. Until then, it may as well be idle.
-      boolean hasUnstatedDrops =
-          scenario.loss == Loss.DROPPED_SAMPLES
-              && scenario.format == Format.SFLOW
-              && scenario.portCount > 4
-              && window == scenario.onsetMs / WINDOW_MS;
-      if (window >= FIRST_CHECKED_WINDOW
-          && !hasUnstatedDrops
-          && (line.status() == WindowLine.Status.COMPLETE ? truth < 0.93 : truth > 0.97)) {
-        wrongWindows.add("%d: %s, true %.3f".formatted(window, line.coverage(), truth));
-      }
+      recording.getMessages(window).addAll(messages);
+      recording.addEmittedRecords(window * WINDOW_MS, emittedCount);
     }
-    assertThat(wrongWindows).as("%s", scenario).isEmpty();
+    // A port states its drops with its next sample. Until then, it may as well be idle.
+    boolean hasUnstatedDrops =
+        scenario.loss == Loss.DROPPED_SAMPLES
+            && scenario.format == Format.SFLOW
+            && scenario.portCount > 4;
+    assertThat(recording.analyzeWindows(window -> createContext(scenario, window), FIRST_CHECKED_WINDOW))
+        .filteredOn(result -> !hasUnstatedDrops || result.index() != scenario.onsetMs / WINDOW_MS)
+        .filteredOn(result -> result.isWronglyComplete() || result.isWronglyIncomplete())
+        .as("%s", scenario)
+        .isEmpty();
   }
 
   private static int countExporters(Scenario scenario, int window) {

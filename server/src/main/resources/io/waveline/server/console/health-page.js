@@ -35,6 +35,7 @@ const EXPORTER_PROBLEMS = {
   unknown_sampling: "its sampling interval is unknown",
   missing_flow_keys: "much of its traffic has no readable addresses or ports",
   dropped_samples: "drops sFlow samples",
+  long_pauses: "stays silent for more than 12 s",
 };
 
 /** @type {PageRenderer} */

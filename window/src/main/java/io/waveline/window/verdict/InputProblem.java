@@ -59,7 +59,9 @@ public record InputProblem(Kind kind, int count, List<Subject> subjects) {
     SEQUENCE_NUMBERS,
     IRREGULAR_SEQUENCE_NUMBERS,
     /** The value is the window's share of samples. */
-    DROPPED_SAMPLES;
+    DROPPED_SAMPLES,
+    /** The value is the latest pause in seconds. */
+    LONG_PAUSES;
 
     @JsonValue
     public String getLabel() {

@@ -1,0 +1,78 @@
+package io.waveline.coverage;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.coverage.CoverageSums.Total;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+
+/**
+ * What the {@link CoverageSums} of earlier windows have shown. Every partition has the same value.
+ *
+ * @param horizonMs see {@link CoverageEstimator#getHorizonMs}
+ * @param typicalPeriod see {@link CoverageSums#getTypicalPeriod}
+ * @param lossOdds see {@link CoverageSums#getLossOdds}
+ * @param messageSize the mean records in a message with records
+ * @param sourceRecords the mean records of a source in a window
+ * @param surgeSlope the further records of a rack for each further record that other racks export
+ *     of its hosts, at most 1
+ */
+record FabricModel(int horizonMs, int typicalPeriod, float lossOdds, float messageSize, float sourceRecords, float surgeSlope) {
+  static final FabricModel INITIAL = new FabricModel(0, ExportTimer.DEFAULT_PERIOD_SECONDS, 0, 1, 0, 1);
+
+  private static final Section SECTION = new Section("coverage_fabric", 1);
+
+  /** Has only the {@link #surgeSlope}, up to analysis version 15. */
+  private static final Section SURGE_SECTION = new Section("surge_response", 1);
+
+  private static final double SLOPE_WEIGHT = 0.5;
+
+  FabricModel learnWindow(CoverageSums sums) {
+    double records = sums.get(Total.RECORDS);
+    if (records == 0) {
+      return this;
+    }
+    double remoteRecords = sums.get(Total.REMOTE_SURGE_RECORDS);
+    double slope =
+        remoteRecords > 0
+            ? Math.clamp(sums.get(Total.OWN_SURGE_RECORDS) / remoteRecords, 0.0, 1.0)
+            : surgeSlope;
+    return new FabricModel(
+        sums.computeHorizonMs(),
+ sums.getTypicalPeriod(), (float) sums.getLossOdds(),
+        (float) (records / sums.get(Total.MESSAGES)),
+        (float) (records / sums.get(Total.SOURCES)),
+        (float) (surgeSlope + SLOPE_WEIGHT * (slope - surgeSlope)));
+  }
+
+  /**
+   * Returns whether racks export the ACKs or the inbound flows of a surge. Under packet sampling,
+   * delayed ACKs give one record for every two of the data.
+   */
+  boolean mirrorsSurges() {
+    return surgeSlope > 1.0 / 3;
+  }
+
+  void writeTo(Checkpoint checkpoint) {
+    checkpoint.writeSection(
+        SECTION,
+        writer ->
+            writer
+                .writeVarLong(horizonMs).writeByte(typicalPeriod).writeFloat(lossOdds)
+                .writeFloat(messageSize)
+                .writeFloat(sourceRecords)
+                .writeFloat(surgeSlope));
+  }
+
+  static FabricModel readFrom(Checkpoint checkpoint) {
+    return checkpoint
+        .readSection(
+            SECTION,
+            reader ->
+                new FabricModel(
+                    reader.readVarInt(), reader.readByte(), reader.readFloat(), reader.readFloat(), reader.readFloat(), reader.readFloat()))
+        .orElseGet(
+            () ->
+                new FabricModel(
+                    0, INITIAL.typicalPeriod, 0, 1, 0, checkpoint.readSection(SURGE_SECTION, BinaryReader::readFloat).orElse(1f)));
+  }
+}
