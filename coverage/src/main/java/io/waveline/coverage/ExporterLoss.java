@@ -21,7 +21,6 @@ final class ExporterLoss {
     this.inputs = inputs;
     this.sums = sums;
     lastSecond = sums.lastSecond.testSums();
-SourceLoss.DBG = inputs.context().startMs()==1_800_000_000_000L+1000L*Integer.getInteger("at",-5);
     topology = inputs.context().topology();
   }
 

@@ -10,7 +10,8 @@ import io.waveline.window.checkpoint.Section;
  *
  * @param horizonMs see {@link CoverageEstimator#getHorizonMs}
  * @param typicalPeriod see {@link CoverageSums#getTypicalPeriod}
- * @param lossOdds see {@link CoverageSums#getLossOdds}
+ * @param lossOdds see {@link CoverageSums#getLossOdds}. A rise counts twice, because the next window
+ shows the rest of it
  * @param messageSize the mean records in a message with records
  * @param sourceRecords the mean records of a source in a window
  * @param surgeSlope the further records of a rack for each further record that other racks export
@@ -38,7 +39,7 @@ record FabricModel(int horizonMs, int typicalPeriod, float lossOdds, float messa
             : surgeSlope;
     return new FabricModel(
         sums.computeHorizonMs(),
- sums.getTypicalPeriod(), (float) sums.getLossOdds(),
+ sums.getTypicalPeriod(), (float) (sums.getLossOdds() + Math.max(0, sums.getLossOdds() - lossOdds)),
         (float) (records / sums.get(Total.MESSAGES)),
         (float) (records / sums.get(Total.SOURCES)),
         (float) (surgeSlope + SLOPE_WEIGHT * (slope - surgeSlope)));

@@ -77,7 +77,7 @@ final class LastSecondSums {
     SourceObservation observation = model.observation;
     double mean = computeEarlierMean(observation);
     double last = observation.getEmittedRecords(LAST_SECOND);
-    if (isEndOfSurge || isEndOfSurge(mean, last, model.baseRate)) {
+    if (isEndOfSurge || (!isWidespread && isEndOfSurge(mean, last, model.baseRate))) {
       return 0;
     }
     double variance =

@@ -5,26 +5,28 @@ import io.waveline.common.BinaryWriter;
 
 /**
  * The records in a lost message of one stream whose sequence numbers count messages. No number
- * states them, except sFlow's sample numbers. Queues and policers drop by bytes, so the loss of a
- * message is taken as proportional to its size. A path with too small an MTU drops all large
- * messages, which shows when they cease while at least half as many are lost.
+ * states them, except sFlow's sample numbers.
+ *
+ * <p>An outage loses messages of the mean size. Queues, policers and a small MTU drop the large ones
+ * first, so a message in a short gap counts as the window's largest. It counts as the largest of
+ * earlier windows if those have ceased while at least half as many messages are lost.
  */
 final class LostMessageSize {
   /** Random loss among templates and counter samples alone stays below this many for each one. */
   private static final int MAX_LOST_PER_EMPTY_MESSAGE = 4;
 
-  /** Bounds the weight of earlier windows in {@link #weightedSize}, in records. */
-  private static final int MAX_WEIGHT = 256;
+  /** Bounds the weight of earlier windows in {@link #meanSize}. */
+  private static final int MAX_MESSAGE_COUNT = 32;
 
-  /** The mean, over its recent records, of the size of their message. */
-  private float weightedSize;
+  /** Once fewer large messages are expected in a window, the stream has only smaller ones. */
+  private static final double MIN_LARGE_COUNT = 0.25;
 
-  private int weight;
- static final double FS=Double.parseDouble(System.getProperty("fs","0"));
+  // The mean records in its recent messages with records, and the number of those.
+  private float meanSize;
+  private int messageCount;
 
-  /** Its largest recent message, and the share of the messages that were about as large. */
+  // Its largest recent message, and the share of the messages that were about as large.
   private int fullSize;
-
   private float largeShare;
 
   /**
@@ -34,45 +36,47 @@ final class LostMessageSize {
    * @param defaultSize applies to a stream that has never delivered records
    */
   double learnWindow(StreamTally tally, double lostCount, double defaultSize) {
-    MessageSizes sizes = tally.sizes;
     if (tally.recordCount == 0) {
-      return weight > 0 || showsLostRecords(tally, lostCount) ? getSize(defaultSize) : 0;
+      return messageCount > 0 || showsLostRecords(tally, lostCount) ? getSize(lostCount, defaultSize) : 0;
     }
-    double totalWeight = (double) weight + (double) tally.recordCount;
-    weightedSize = (float) ((weight * (double) weightedSize + (double) sizes.squareSum) / totalWeight);
-    weight = (int) Math.min(MAX_WEIGHT, totalWeight);
-    double expectedLargeCount = largeShare * (tally.messageCount + lostCount);
-    double size = weightedSize;
-    if (sizes.countLarge(fullSize) == 0 && lostCount >= Math.max(1, expectedLargeCount / 2)) {
-      size += (fullSize - size) * Math.min(1, 2 * expectedLargeCount / lostCount);
-    } else {
-      double learningWeight = MessageSizes.isLarge(fullSize, sizes.maxSize) ? SourceModel.BASE_WEIGHT : 1;
-      fullSize = learningWeight == 1 || expectedLargeCount < 0.25 ? sizes.maxSize : fullSize;
-      largeShare +=
-          (float)
-              (learningWeight * (sizes.countLarge(fullSize) / (double) tally.messageCount - largeShare));
+    int count = messageCount + tally.activeMessageCount;
+    meanSize = (float) ((messageCount * (double) meanSize + (double) tally.recordCount) / count);
+    messageCount = Math.min(MAX_MESSAGE_COUNT, count);
+    double largeCount = largeShare * (tally.messageCount + lostCount);
+    boolean hasLostLarge = tally.sizes.countLarge(fullSize) == 0 && lostCount >= Math.max(1, largeCount / 2);
+    if (!hasLostLarge) {
+      learnLargeMessages(tally, largeCount);
     }
-    if (tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS) size = Math.max(size, FS * fullSize);
-    size = Math.max(size, weightedSize) * tally.activeMessageCount / tally.messageCount;
+    double size = lostCount / tally.runs.size() > StreamTally.MAX_RANDOM_GAP_MESSAGES ? meanSize : Math.max(meanSize, tally.sizes.maxSize);
+    size += hasLostLarge ? Math.max(0, fullSize - size) * Math.min(1, 2 * largeCount / lostCount) : 0;
+    size *= (double) tally.activeMessageCount / tally.messageCount;
     if (lostCount <= 0 || tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS) {
       return size;
     }
     // A data source shows its part of a gap only with its next sample.
     double unmeasuredCount = Math.max(0, lostCount - tally.getGapDatagrams());
-    double measuredSize =
-        (double) tally.gapSampleCount / Math.max(1, tally.getGapDatagrams());
     double lostSize =
-        ((double) tally.gapSampleCount + unmeasuredCount * Math.max(size, measuredSize))
-            / (tally.getGapDatagrams() + unmeasuredCount);
+        ((double) tally.gapSampleCount + unmeasuredCount * size) / (tally.getGapDatagrams() + unmeasuredCount);
     return Math.max(lostSize, (double) tally.provenLostSampleCount / lostCount);
+  }
+
+  private void learnLargeMessages(StreamTally tally, double expectedCount) {
+    boolean isNew = !MessageSizes.isLarge(fullSize, tally.sizes.maxSize) || expectedCount < MIN_LARGE_COUNT;
+    fullSize = isNew ? tally.sizes.maxSize : fullSize;
+    double share = (double) tally.sizes.countLarge(fullSize) / tally.messageCount;
+    largeShare += (float) ((isNew ? 1 : SourceModel.BASE_WEIGHT) * (share - largeShare));
+  }
+
+  /** Returns the records in each of {@code gapCount} messages that follow the delivered ones. */
+  double getSize(double gapCount, double defaultSize) {
+    if (messageCount == 0) {
+      return defaultSize;
+    }
+    return gapCount > StreamTally.MAX_RANDOM_GAP_MESSAGES ? meanSize : Math.max(meanSize, fullSize);
   }
 
   boolean isFull(int size, StreamTally tally) {
     return MessageSizes.isLarge(size, Math.max(fullSize, tally.sizes.maxSize));
-  }
-
-  double getSize(double defaultSize) {
-    return weight > 0 ? weightedSize : defaultSize;
   }
 
   /** Returns whether a stream of messages without records has lost some with records. */
@@ -80,29 +84,29 @@ final class LostMessageSize {
     return lostCount > MAX_LOST_PER_EMPTY_MESSAGE * (double) tally.messageCount;
   }
 
-  void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(weight);
-    if (weight > 0) {
-      writer.writeFloat(weightedSize).writeVarLong(fullSize).writeFloat(largeShare);
-    }
-  }
-
-  void readState(BinaryReader reader) {
-    weight = reader.readVarInt();
-    if (weight > 0) {
-      weightedSize = reader.readFloat();
-      fullSize = reader.readVarInt();
-      largeShare = reader.readFloat();
-    }
-  }
-
-  /** Reads the large messages of versions 7 to 9 of the section {@code streams}. */
-  void readLargeMessages(BinaryReader reader) {
-    fullSize = reader.readVarInt();
+  void writeLargeMessages(BinaryWriter writer) {
+    writer.writeVarLong(fullSize);
     if (fullSize > 0) {
-      largeShare = reader.readFloat();
+      writer.writeFloat(largeShare);
+    }
+  }
+
+  void writeMeanSize(BinaryWriter writer) {
+    writer.writeFloat(meanSize).writeByte(messageCount);
+  }
+
+  /** Versions 7 to 9 of the section {@code streams} have three further fields. */
+  void readLargeMessages(BinaryReader reader, int version) {
+    fullSize = reader.readVarInt();
+    largeShare = fullSize > 0 ? reader.readFloat() : 0;
+    if (fullSize > 0 && version < 10) {
       reader.skipBytes(Float.BYTES);
       reader.skipBytes(reader.readBoolean() ? 2 * Float.BYTES : 0);
     }
+  }
+
+  void readMeanSize(BinaryReader reader) {
+    meanSize = reader.readFloat();
+    messageCount = reader.readByte();
   }
 }

@@ -20,7 +20,6 @@ final class MessageSizes {
   private static final int MIN_TICK_COUNT = 4;
 
   int maxSize;
-  long squareSum;
 
   /** The messages that are {@link #isLarge large} relative to {@link #maxSize}. */
   private int largeCount;
@@ -36,7 +35,6 @@ final class MessageSizes {
     }
     for (int index = 0; index < count; index++) {
       int size = getSize.applyAsInt(index);
-      squareSum += (long) size * size;
       largeCount += isLarge(size, maxSize) ? 1 : 0;
       messageCounts[getSecond.applyAsInt(index)] += size > 0 ? 1 : 0;
       tickCounts[getSecond.applyAsInt(index)] += size > 0 && size < maxSize ? 1 : 0;
@@ -48,7 +46,6 @@ final class MessageSizes {
     int mergedMaxSize = Math.max(maxSize, other.maxSize);
     largeCount = countLarge(mergedMaxSize) + other.countLarge(mergedMaxSize);
     maxSize = mergedMaxSize;
-    squareSum += other.squareSum;
     Arrays.setAll(messageCounts, second -> messageCounts[second] + other.messageCounts[second]);
     Arrays.setAll(tickCounts, second -> tickCounts[second] + other.tickCounts[second]);
   }
@@ -89,7 +86,7 @@ final class MessageSizes {
   }
 
   void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(maxSize).writeVarLong(largeCount).writeVarLong(squareSum);
+    writer.writeVarLong(maxSize).writeVarLong(largeCount);
     for (int second = 0; second < WINDOW_SECONDS; second++) {
       writer.writeVarLong(messageCounts[second]).writeVarLong(tickCounts[second]);
     }
@@ -98,7 +95,6 @@ final class MessageSizes {
   void readState(BinaryReader reader) {
     maxSize = reader.readVarInt();
     largeCount = reader.readVarInt();
-    squareSum = reader.readVarLong();
     for (int second = 0; second < WINDOW_SECONDS; second++) {
       messageCounts[second] = reader.readVarInt();
       tickCounts[second] = reader.readVarInt();

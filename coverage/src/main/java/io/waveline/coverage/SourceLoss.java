@@ -23,13 +23,12 @@ final class SourceLoss {
   private final CoverageSums sums;
   private final PeerSums peers;
   private final boolean hasHorizon;
-  private final double earlierLossOdds;
+  private final FabricModel fabric;
   private final double period;
   private final int timeoutSeconds;
 
   /** The records a second that a surge of its own adds to the level of its peers. */
   double surgeRate;
- static boolean DBG;
 
   SourceLoss(
       SourceModel model, CoverageSums sums, PeerSums peers, WindowInputs inputs) {
@@ -38,7 +37,7 @@ final class SourceLoss {
     this.sums = sums;
     this.peers = peers;
     hasHorizon = inputs.headers().horizonMs() > 0;
-    earlierLossOdds = inputs.fabric().lossOdds();
+    fabric = inputs.fabric();
     ExportTimer timer = model.timer;
     int chancePause = ExportTimer.computeChancePause(sums.getChanceIdleShare());
     if (timer.isKnown()) {
@@ -83,7 +82,6 @@ final class SourceLoss {
     if (observation.trailing.isClosed) {
       records += divideGap(observation.trailing);
     }
-    if (Boolean.getBoolean("dbg") && records+forecastEdge(observation.trailing)>0 && DBG) System.out.println(sums.get(CoverageSums.Total.RECORDS)+" m="+records+" rate="+model.rate+" base="+model.baseRate+" obs="+observation.rate+" p="+period+" to="+timeoutSeconds+" last="+model.timer.lastSecond+" idle="+model.isIdle()+" "+java.util.Arrays.toString(observation.recordsBySecond)+" lead="+observation.leading.records+" "+observation.leading.fromSecond+" pr="+predictRate());
     return Math.max(0, records);
   }
 
@@ -112,7 +110,7 @@ final class SourceLoss {
     // Much of the loss of separate counters follows their last messages. At a steady loss rate,
     // the leading gaps stand for that. Of a rise, the window shows about half, and fewer
  // gaps by chance do not lower it.
-    double rise = sums.getLossOdds() - earlierLossOdds;
+    double rise = sums.getLossOdds() - fabric.lossOdds();
     records += Math.max(2 * rise, Math.min(-rise, sums.getLossOdds())) * observation.counterRecords;
     return records + (period == 1 && observation.messageCount > 0 && !model.isSilent ? lastSecond.estimateRecords(model) : 0);
   }
@@ -293,11 +291,11 @@ final class SourceLoss {
 
   /**
    * An sFlow data source states its drops only with its next sample, which is rare while the agent
-   * drops most of them. Such an agent has at least its usual rate.
+   * drops most of them. Such an agent has at least its usual rate, and that of the mean source.
    */
   private double forecastUnstatedDrops() {
     return observation.droppedSampleCount <= observation.recordCount
         ? 0
-        : WINDOW_SECONDS * Math.max(0, predictRate() - observation.rate);
+        : WINDOW_SECONDS * Math.max(0, Math.max(predictRate(), fabric.sourceRecords() / WINDOW_SECONDS) - observation.rate);
   }
 }

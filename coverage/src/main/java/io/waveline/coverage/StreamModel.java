@@ -194,7 +194,6 @@ final class StreamModel {
     }
     ClosingHeaders.Header first = headers.getFirst();
     edge.toSecond = first.second();
-    double size = lostSize.getSize(hasCarriedRecords() ? fabric.messageSize() : 0);
     double maxUnits =
         MAX_RATE_FACTOR * Math.max(unitsPerSecond, latestRule == SequenceRule.MESSAGES ? 1 : fabric.messageSize())
             * (first.second() - lastSecond + 1.0);
@@ -204,6 +203,7 @@ final class StreamModel {
             : latestRule.getStart(first.sequence(), first.size()) - latestRule.getEnd(lastSequence, lastSize);
     if (latestRule != SequenceRule.CONSTANT && gap >= 0 && (double) gap <= maxUnits) {
       edge.isClosed = true;
+      double size = lostSize.getSize((double) gap, hasCarriedRecords() ? fabric.messageSize() : 0);
       edge.records = (double) gap * (latestRule == SequenceRule.MESSAGES ? size : 1);
     }
   }
@@ -508,15 +508,16 @@ final class StreamModel {
     writer.writeByte(sourceIndex).writeByte(recordWindowCount).writeSignedVarLong(lastRecordSecond);
     counters.writeTo(writer);
     steps.writeTo(writer);
+    lostSize.writeLargeMessages(writer);
     biflowSteps.writeTo(writer);
-    writer.writeByte(recentPairCount).writeByte(latestRule.code);
-    lostSize.writeTo(writer);
+    lostSize.writeMeanSize(writer.writeByte(recentPairCount));
+    writer.writeByte(latestRule.code);
   }
 
   /**
    * Version 1 has the next sequence number and no rule, version 2 has no source, version 3 has one
    * counter, and version 4 has counters without ids, which are learned again. Version 5 has no
-   * steps, and version 6 no sizes, biflow steps and pair count. Versions 6 to 9 have further fields
+   * steps, and version 6 no sizes, biflow steps and pair count. Version 7 has no mean size. Versions 6 to 9 have further fields
    * for forecasts, and no {@link #latestRule}.
    */
   static StreamModel readFrom(BinaryReader reader, int version) {
@@ -554,18 +555,15 @@ final class StreamModel {
       model.steps.readState(reader);
     }
     if (version > 6) {
-      if (version < 10) {
-        model.lostSize.readLargeMessages(reader);
-      }
+      model.lostSize.readLargeMessages(reader, version);
       model.biflowSteps.readState(reader);
       model.recentPairCount = reader.readByte();
     }
-    if (version < 10) {
-      reader.skipBytes((version > 7 ? Float.BYTES + 1 : 0) + (version > 8 ? 1 : 0));
-    } else {
-      model.latestRule = SequenceRule.values()[reader.readByte()];
-      model.lostSize.readState(reader);
+    if (version > 7) {
+      model.lostSize.readMeanSize(reader);
     }
+    reader.skipBytes(version == 9 ? 1 : 0);
+    model.latestRule = version > 9 ? SequenceRule.values()[reader.readByte()] : SequenceRule.CONSTANT;
     return model;
   }
 }

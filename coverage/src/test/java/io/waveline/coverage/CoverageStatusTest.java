@@ -533,7 +533,7 @@ class CoverageStatusTest {
       stream.recordRate = second -> second % 5 == 4 ? 1500 : 0;
       stream.addLoss(99.5, 102, 1);
     }
-    generator.assertStatusIsRight(110);
+    generator.assertStatusIsRight(110, second -> second < 100);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
+import io.waveline.coverage.ClosingHeaders;
 import io.waveline.detector.step.RejectedMessages;
 import io.waveline.drain.state.DrainObservation;
 import io.waveline.server.config.NodeSettings;
@@ -296,7 +297,7 @@ public final class TestCluster implements AutoCloseable {
                 new StoredSegment(absentSegment, List.of()),
                 List.of(),
                 List.of(),
-                new RejectedMessages())
+                new RejectedMessages(), ClosingHeaders.NONE)
             .encode();
     NodeAccess node = servers.get(waitForLeader()).getNode();
     waitUntil(

@@ -1,9 +1,17 @@
 package io.waveline.detector.step;
 
 import io.waveline.detector.DrainAnalysis;
+import io.waveline.coverage.ClosingHeaders;
+import io.waveline.coverage.CoverageEstimator;
 import io.waveline.detector.partition.PartitionLayout;
+import io.waveline.coverage.ClosingHeaders;
+import io.waveline.coverage.CoverageEstimator;
 import io.waveline.detector.partition.RoundReply;
+import io.waveline.coverage.ClosingHeaders;
+import io.waveline.coverage.CoverageEstimator;
 import io.waveline.detector.partition.RoundRequest;
+import io.waveline.coverage.ClosingHeaders;
+import io.waveline.coverage.CoverageEstimator;
 import io.waveline.detector.partition.Stage;
 import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.window.Parallelism;
@@ -80,6 +88,23 @@ public final class InProcessStep {
   /** See {@link Localizer#setHistoryId}. It must precede the first {@link #getQuery}. */
   public InProcessStep setHistoryId(long historyId) {
     localizer.setHistoryId(historyId);
+    request = localizer.createRequest();
+    return this;
+  }
+
+  /** See {@link Localizer#getHorizonMs}. */
+  public int getHorizonMs() {
+    return localizer.getHorizonMs();
+  }
+
+  /** Returns the horizon of the window that follows {@code checkpoint}, which may be empty. */
+  public static int readHorizonMs(byte[] checkpoint) {
+    return checkpoint.length == 0 ? 0 : CoverageEstimator.readHorizonMs(Checkpoint.decode(checkpoint));
+  }
+
+  /** See {@link Localizer#setClosingHeaders}. It must precede the first {@link #getQuery}. */
+  public InProcessStep setClosingHeaders(ClosingHeaders headers) {
+    localizer.setClosingHeaders(headers);
     request = localizer.createRequest();
     return this;
   }

@@ -3,6 +3,7 @@ package io.waveline.detector.step;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
+import io.waveline.coverage.ClosingHeaders;
 import io.waveline.coverage.CoverageEstimator;
 import io.waveline.coverage.StreamTally;
 import io.waveline.coverage.WindowCoverage;
@@ -43,6 +44,7 @@ public final class Localizer {
   /** The consecutive windows without a message before this one, or with it once that is known. */
   private int emptyWindowCount;
 
+  private ClosingHeaders closingHeaders = ClosingHeaders.NONE;
   private boolean hasInput;
   private ContentHash messageDigest = new ContentHash(0, 0);
   private RejectedMessages rejected = new RejectedMessages();
@@ -76,6 +78,16 @@ public final class Localizer {
   /** Makes the lease tokens of a history valid. It must precede the request of the first count. */
   public void setHistoryId(long newHistoryId) {
     historyId = newHistoryId;
+  }
+
+  /** Returns the time after the window's end from which it needs {@link ClosingHeaders}. */
+  public int getHorizonMs() {
+    return coverageEstimator.getHorizonMs();
+  }
+
+  /** It must precede the request of the first count. Without it, every stream stays open. */
+  public void setClosingHeaders(ClosingHeaders headers) {
+    closingHeaders = headers;
   }
 
   /** Replaces a partial context by one of the same window, topology and settings. */
@@ -137,7 +149,7 @@ public final class Localizer {
     List<StreamTally> tallies = input.decodeTallies(parallelism);
     emptyWindowCount = tallies.isEmpty() ? emptyWindowCount + 1 : 0;
     exporters.setCoverage(
-        coverageEstimator.advance(context, tallies, input.remoteRecords(), parallelism));
+        coverageEstimator.advance(context, tallies, closingHeaders, input.remoteRecords()));
   }
 
   public boolean isDone() {

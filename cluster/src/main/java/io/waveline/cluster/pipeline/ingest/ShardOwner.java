@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
 public final class ShardOwner {
   private static final Logger LOG = LoggerFactory.getLogger(ShardOwner.class);
 
-  /** Lets the other senders go on while a window waits for one of them. */
+  /** Lets the other senders go on while a window waits for one of them. It includes the longest
+ horizon. */
   private static final int NEAR_WINDOW_COUNT = 4;
 
   /**
@@ -71,6 +72,7 @@ public final class ShardOwner {
   private long maxBytes;
   private long heapBytes;
   private long lastCommittedBytes;
+  private long lastQueriedWindowMs = Long.MIN_VALUE;
   private long lastCountedWindowMs = Long.MIN_VALUE;
 
   /** Until this window is frozen or committed, senders resend nothing else. */
@@ -132,7 +134,7 @@ public final class ShardOwner {
     } else if (heapBytes < maxBytes && heapBytes - getWindowBytes(oldestMs) < getMaxLaterBytes()) {
       OpenWindow oldest = windows.get(oldestMs);
       windowCount =
-          oldest != null && oldest.isFrozen()
+          oldest != null && oldest.isFrozen() && lastQueriedWindowMs >= oldestMs
               ? STEP_WINDOW_COUNT + (lastCountedWindowMs >= oldestMs ? 1 : 0)
               : NEAR_WINDOW_COUNT;
     }
@@ -156,6 +158,19 @@ public final class ShardOwner {
   public void markWindowCounted(long startMs) {
     lastCountedWindowMs = startMs;
     onCapacityAvailable.run();
+  }
+
+  /** Until its first query, a frozen window may wait for the windows within its horizon. */
+  public void markWindowQueried(long startMs) {
+    lastQueriedWindowMs = startMs;
+  }
+
+  /** Returns the batches of the windows that start from {@code fromMs} and before {@code toMs}. */
+  public List<byte[]> listMessages(long fromMs, long toMs) {
+    return windows.subMap(fromMs, toMs).values().stream()
+        .flatMap(window -> window.getBatches().stream())
+        .map(batch -> batch.messages)
+        .toList();
   }
 
   /** Resumes deferred copies, and tells senders that they need not repeat the waiting batches. */
@@ -287,6 +302,7 @@ public final class ShardOwner {
   /** Keeps the batches whose shards have stayed here; their senders resend the others. */
   public void startAttempt(Attempt attempt, long newMaxBytes, IntPredicate isHolderIntact) {
     maxBytes = newMaxBytes;
+    lastQueriedWindowMs = Long.MIN_VALUE;
     isOwned = batch -> attempt.ownsShard(batch.shardIndex, batch.attempt);
     urgentWindowMs = hasLargeWindows() ? state.getNextAnalyzedWindowMs() : ClusterState.NO_WINDOW;
     for (OpenWindow window : windows.values()) {

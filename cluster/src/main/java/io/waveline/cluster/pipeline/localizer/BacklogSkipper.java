@@ -20,6 +20,7 @@ final class BacklogSkipper {
   private final ClusterState state;
   private final SenderTracker senders;
   private final SkipPolicy policy;
+  private final HorizonTimer horizons;
   private final long attempt;
   private final Runnable onDecided;
   private long measuredAtMs;
@@ -30,12 +31,14 @@ final class BacklogSkipper {
       NodeServices services,
       SenderTracker senders,
       SkipPolicy policy,
+      HorizonTimer horizons,
       long attempt,
       Runnable onDecided) {
     this.services = services;
     this.state = services.state();
     this.senders = senders;
     this.policy = policy;
+    this.horizons = horizons;
     this.attempt = attempt;
     this.onDecided = onDecided;
     policy.recordNewAttempt(attempt);
@@ -53,7 +56,7 @@ final class BacklogSkipper {
     }
     measuredAtMs = nowMs;
     isServing =
-        services.membership().isReady() && !senders.hasSilentSender() && countBacklogWindows() > 0;
+        services.membership().isReady() && !senders.hasSilentSender() && hasServableWindow();
   }
 
   void recordCommit(long windowStartMs) {
@@ -65,7 +68,7 @@ final class BacklogSkipper {
       // A backlog of empty windows, as after a restore, is about to be published as one gap.
       policy.discardServiceTime();
     }
-    if (countBacklogWindows() == 0) {
+    if (!hasServableWindow()) {
       policy.clearSamples();
     }
   }
@@ -124,6 +127,11 @@ final class BacklogSkipper {
                 onDecided.run();
               }
             });
+  }
+
+  /** The windows of the horizon add to the backlog's age, but do not wait for the cluster. */
+  private boolean hasServableWindow() {
+    return countBacklogWindows() * Windows.LENGTH_MS > horizons.getLatestHorizonMs();
   }
 
   /** Counts the uncommitted windows that have their routes, and that all senders allow to skip. */

@@ -337,6 +337,14 @@ public final class SenderTracker {
     return senders.values().stream().anyMatch(sender -> sender.liveWatermarkMs != NO_TIME);
   }
 
+  /** Returns whether all senders are drained, and all of their input counts as delivered. */
+  boolean hasInputEnded() {
+    long deliveredMs = findDeliveredMs();
+    return senders.values().stream()
+        .filter(Sender::isRegistered)
+        .allMatch(sender -> sender.drained && sender.watermarkMs <= deliveredMs);
+  }
+
   boolean hasSilentSender() {
     return senders.values().stream()
         .anyMatch(sender -> sender.isRegistered() && !sender.drained && !sender.isLive());

@@ -6,6 +6,8 @@ import io.waveline.cluster.pipeline.protocol.StepFailures;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.cluster.pipeline.tree.TreeNode;
 import io.waveline.cluster.state.ClusterState;
+import io.waveline.coverage.ClosingHeaders;
+import io.waveline.cluster.pipeline.protocol.HeaderRequests;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.WindowInputVersions;
 import io.waveline.common.Compression;
@@ -51,6 +53,7 @@ final class StepRunner {
   private final LoadTracker loads;
   private final DrainReporter drains;
   private final LocalizerWatchdog watchdog;
+  private final HorizonTimer horizons;
   private final boolean isDedicated;
   private final boolean requestsPartialCounts;
   private final BooleanSupplier mayWorkAhead;
@@ -90,6 +93,7 @@ final class StepRunner {
       Assignment assignment,
       LoadTracker loads,
       LocalizerWatchdog watchdog,
+      HorizonTimer horizons,
       BooleanSupplier mayWorkAhead) {
     this.mayWorkAhead = mayWorkAhead;
     this.nextInput = new InputCheckpoint(services.segments());
@@ -97,6 +101,7 @@ final class StepRunner {
     this.root = root;
     this.loads = loads;
     this.watchdog = watchdog;
+    this.horizons = horizons;
     this.isDedicated = assignment.findDedicatedLocalizerId() >= 0;
     this.requestsPartialCounts =
         assignment.listParticipants().size() >= MIN_PARTIAL_COUNT_PARTICIPANTS;
@@ -129,7 +134,8 @@ final class StepRunner {
 
   /** Returns whether a frozen window is waiting for this node's own work. */
   boolean isWorkingLocally() {
-    return (stepRunning || !queue.isEmpty()) && !(awaitingSummary && root.isAwaitingChildAnswer());
+    // A prepared step with a frozen window waits for its horizon.
+    return (stepRunning || (!queue.isEmpty() && preparedStep == null)) && !(awaitingSummary && root.isAwaitingChildAnswer());
   }
 
   void addWindow(WindowCommit window) {
@@ -218,6 +224,7 @@ final class StepRunner {
                           services.loop().getComputeThreadCount()))
                   .setHistoryId(historyId),
           step -> {
+            horizons.setLatestHorizonMs(step.getHorizonMs());
             preparationMs = services.loop().getMonotonicMs() - startedMs;
             if (isDedicated) {
               watchdog.recordPreparation(checkpoint.length, preparationMs);
@@ -281,9 +288,10 @@ final class StepRunner {
     return countRounds.computeIfAbsent(startMs, _ -> new CountRound(root, attempt, startMs));
   }
 
-  private void startNextStep() {
+  /** Starts the step of the oldest frozen window, if it has all of its inputs. */
+  void startNextStep() {
     InProcessStep step = preparedStep;
-    if (step == null || queue.isEmpty()) {
+    if (step == null || queue.isEmpty() || !horizons.isReached(queue.getFirst().getStartMs(), getHorizonMs(queue.getFirst(), step))) {
       return;
     }
     preparedStep = null;
@@ -292,8 +300,42 @@ final class StepRunner {
 
     window.getTimer().startStep(previousStepEndMs, preparationMs);
     roundCount = 0;
-    runRound(window, step);
+    collectClosingHeaders(window, step);
     loadNextContext(window.getStartMs() + Windows.LENGTH_MS);
+  }
+
+  /** A window whose messages are not analyzed needs no closing headers. */
+  private int getHorizonMs(WindowCommit window, InProcessStep step) {
+    return hasFailed(window) || isSkipped(window.getStartMs()) ? 0 : step.getHorizonMs();
+  }
+
+  private void collectClosingHeaders(WindowCommit window, InProcessStep step) {
+    long startMs = window.getStartMs();
+    int horizonMs = horizons.getDeliveredPartMs(startMs, getHorizonMs(window, step));
+    if (horizonMs == 0) {
+      runRound(window, step);
+      return;
+    }
+    awaitingSummary = true;
+    root.gatherResults(
+        new TreeRequest(TreeRequest.Type.CLOSING_HEADERS, attempt, startMs, HeaderRequests.encodeQuery(horizonMs)),
+        answer ->
+            answer.ifPresent(
+                parts -> {
+                  awaitingSummary = false;
+                  offload(
+                      startMs,
+                      () -> {
+                        ClosingHeaders headers = HeaderRequests.decodeAnswers(parts);
+                        step.setClosingHeaders(headers);
+                        return headers;
+                      },
+                      headers -> {
+                        window.setClosingHeaders(headers);
+                        window.getTimer().finishStage("horizon", parts.stream().mapToLong(part -> part.length).sum());
+                        runRound(window, step);
+                      });
+                }));
   }
 
   private void runRound(WindowCommit window, InProcessStep step) {

@@ -6,6 +6,7 @@ import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.protocol.WindowManifest.Part;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
+import io.waveline.coverage.ClosingHeaders;
 import io.waveline.common.Compression;
 import io.waveline.consensus.Lease;
 import io.waveline.detector.step.RejectedMessages;
@@ -73,6 +74,7 @@ final class WindowCommit {
   private @Nullable EncodedBlob manifest;
   private DrainReporter.CommitPart drains = DrainReporter.CommitPart.EMPTY;
   private Runnable onClose = () -> {};
+  private ClosingHeaders closingHeaders = ClosingHeaders.NONE;
 
   private final Upload checkpointUpload = new Upload();
   private final Upload verdictAndManifestUpload = new Upload();
@@ -149,6 +151,11 @@ final class WindowCommit {
     advance();
   }
 
+  /** Precedes {@link #setOutput}. */
+  void setClosingHeaders(ClosingHeaders headers) {
+    closingHeaders = headers;
+  }
+
   void setInputCheckpoint(InputCheckpoint checkpoint) {
     inputCheckpoint = checkpoint;
     checkpoint.setListener(this::advance);
@@ -196,7 +203,7 @@ final class WindowCommit {
     if (manifest == null && parts != null && storedInput != null) {
       manifest =
           EncodedBlob.of(
-              new WindowManifest(storedInput, parts, batchHashes, stepOutput.rejected()).encode());
+              new WindowManifest(storedInput, parts, batchHashes, stepOutput.rejected(), closingHeaders).encode());
     }
     recordStorageProgress();
     checkpointUpload.startIfNeeded(

@@ -57,6 +57,7 @@ public final class WindowScheduler {
   private final Set<String> proposedSenderIds = new HashSet<>();
   private final LoadTracker loads;
   private final InputArrivals arrivals;
+  private final HorizonTimer horizons;
   private StepRunner steps;
   private List<ShardLoad> probedLoads = List.of();
 
@@ -68,6 +69,7 @@ public final class WindowScheduler {
   /** The monotonic time from which a delay of the next tick counts as a pause of the process. */
   private long nextTickMs;
 
+  private boolean hasFrozenWindow;
   private boolean probing;
   private boolean ownersAnswered;
 
@@ -95,11 +97,12 @@ public final class WindowScheduler {
             createDiscoveryTimer(DiscoveryTimer.Scope.DECLARED_SENDERS),
             state.getDeclaredSenders().getNames());
     this.arrivals = new InputArrivals(services, assignment.attempt());
+    this.horizons = new HorizonTimer(state, senders);
     this.drains = new DrainTimer(services);
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
     this.loads = new LoadTracker(services.loop(), root, assignment);
     this.steps =
-        new StepRunner(services, root, assignment, loads, watchdog, () -> !followsFailedAttempt());
+        new StepRunner(services, root, assignment, loads, watchdog, horizons, () -> !followsFailedAttempt());
     this.gaps =
         new GapPublisher(
             services,
@@ -112,6 +115,7 @@ public final class WindowScheduler {
             services,
             senders,
             skipPolicy,
+            horizons,
             assignment.attempt(),
             () -> services.loop().execute(this::onStateChanged));
     this.openWindowMs = state.getNextWindowStartMs();
@@ -165,6 +169,7 @@ public final class WindowScheduler {
     drains.onTick();
     if (ownersAnswered && services.membership().isReady()) {
       senders.advanceGracePeriods(TICK_MS);
+      horizons.advanceTime(TICK_MS);
       if (startMs != NO_WINDOW) {
         // While an earlier window is pending, back-pressure may be what stalls a sender.
         senders.advanceStalls(
@@ -172,6 +177,8 @@ public final class WindowScheduler {
             startMs + Windows.LENGTH_MS,
             routeFeeds.predictWatermarkMs());
         expireSenders(startMs + Windows.LENGTH_MS);
+        // No stall counts against a horizon, so this only ends the wait for a silent sender.
+        expireSenders(startMs + Windows.LENGTH_MS + horizons.getLatestHorizonMs());
       }
     }
     if (frozenWindows.size() == 1) {
@@ -287,7 +294,7 @@ public final class WindowScheduler {
       steps.close();
       steps =
           new StepRunner(
-              services, root, assignment, loads, watchdog, () -> !followsFailedAttempt());
+              services, root, assignment, loads, watchdog, horizons, () -> !followsFailedAttempt());
       steps.start();
     }
     arrivals.recordRoutes();
@@ -305,7 +312,7 @@ public final class WindowScheduler {
       openWindowMs = startMs + Windows.LENGTH_MS;
       WindowCommit window =
           new WindowCommit(
-              services, assignment.attempt(), startMs, arrivals.startTimer(startMs, openWindowMs));
+              services, assignment.attempt(), startMs, arrivals.startTimer(startMs, openWindowMs + horizons.getDeliveredPartMs(startMs, horizons.getLatestHorizonMs())));
       frozenWindows.add(window);
       if (assignment.stepFailures().getRemedy(startMs) == StepFailures.Remedy.NONE
           && !isSkipped(startMs)) {
@@ -316,9 +323,11 @@ public final class WindowScheduler {
       } else {
         window.setMessages(new FrozenMessages(List.of(), List.of()));
       }
+      hasFrozenWindow = true;
       steps.addWindow(window);
     }
     if (!closed) {
+      steps.startNextStep();
       routeFeeds.expireFeedsIfDue(findOpenWindowMs());
     }
     if (!frozenWindows.isEmpty()) {
@@ -333,6 +342,8 @@ public final class WindowScheduler {
         && !state.isAttemptFenced()
         && state.isWindowRouted(startMs)
         && findDeliveredMs() >= startMs + Windows.LENGTH_MS
+        // After a failover, owners accept later windows only once the oldest is frozen.
+        && (!hasFrozenWindow || horizons.isReached(startMs, horizons.getLatestHorizonMs()))
         && skipper.allowsFreeze(
             startMs,
             frozenWindows.stream().filter(window -> !isSkipped(window.getStartMs())).count());

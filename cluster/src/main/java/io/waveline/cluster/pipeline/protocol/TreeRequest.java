@@ -25,7 +25,9 @@ public record TreeRequest(Type type, long attempt, long windowStartMs, byte[] qu
     /** Answered by each participant with its {@code SpeedProbes}. */
     BENCHMARK,
     /** Answered by each owner with its {@code OwnerTimings} of a window whose step has ended. */
-    TIMINGS
+    TIMINGS,
+    /** Answered by each participant as {@link HeaderRequests} describes. */
+    CLOSING_HEADERS
   }
 
   public static TreeRequest withoutQuery(Type type, long attempt, long windowStartMs) {

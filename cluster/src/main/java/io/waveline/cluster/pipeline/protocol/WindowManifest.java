@@ -5,6 +5,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.detector.step.RejectedMessages;
 import io.waveline.flow.FlowMessage;
 import io.waveline.storage.segment.StoredSegment;
+import io.waveline.coverage.ClosingHeaders;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,12 +20,16 @@ import java.util.TreeMap;
  * @param batchHashes of frozen batches, whose repeats need no index; at most {@link
  *     #MAX_BATCH_HASH_COUNT}
  * @param rejected the frozen messages that the step did not count
+ * @param closingHeaders of messages after the window, whose own windows may be skipped
  */
 public record WindowManifest(
-    StoredSegment checkpoint, List<Part> parts, List<Long> batchHashes, RejectedMessages rejected) {
+    StoredSegment checkpoint, List<Part> parts, List<Long> batchHashes, RejectedMessages rejected, ClosingHeaders closingHeaders) {
   public static final int MAX_BATCH_HASH_COUNT = 1 << 15;
 
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
+
+  /** Has no closing headers. It is still written for a window without a horizon. */
+  private static final int EXEMPTIONS_VERSION = 4;
 
   /** Its rejected messages have no exemptions. */
   private static final int BATCH_HASHES_VERSION = 3;
@@ -114,13 +119,17 @@ public record WindowManifest(
   }
 
   public WindowManifest withoutMessages() {
-    return new WindowManifest(checkpoint, List.of(), List.of(), new RejectedMessages());
+    return new WindowManifest(checkpoint, List.of(), List.of(), new RejectedMessages(), ClosingHeaders.NONE);
   }
 
   public byte[] encode() {
-    BinaryWriter writer = new BinaryWriter().writeByte(VERSION);
+    boolean hasHorizon = closingHeaders.horizonMs() > 0;
+    BinaryWriter writer = new BinaryWriter().writeByte(hasHorizon ? VERSION : EXEMPTIONS_VERSION);
     writer.writeList(batchHashes, (hash, _) -> writer.writeLong(hash));
     rejected.writeTo(writer);
+    if (hasHorizon) {
+      closingHeaders.writeTo(writer);
+    }
     checkpoint.writeTo(writer);
     parts.forEach(part -> part.writeTo(writer));
     return writer.toByteArray();
@@ -135,12 +144,13 @@ public record WindowManifest(
     List<Long> batchHashes =
         version >= BATCH_HASHES_VERSION ? reader.readList(BinaryReader::readLong) : List.of();
     RejectedMessages rejected =
-        version == VERSION
+        version >= EXEMPTIONS_VERSION
             ? RejectedMessages.readFrom(reader)
             : version == BATCH_HASHES_VERSION
                 ? RejectedMessages.readWithoutExemptions(reader)
                 : new RejectedMessages();
+    ClosingHeaders closingHeaders = version == VERSION ? ClosingHeaders.readFrom(reader) : ClosingHeaders.NONE;
     return new WindowManifest(
-        StoredSegment.readFrom(reader), Part.readAll(reader), batchHashes, rejected);
+        StoredSegment.readFrom(reader), Part.readAll(reader), batchHashes, rejected, closingHeaders);
   }
 }

@@ -11,6 +11,8 @@ import io.waveline.cluster.timing.SpeedComparison;
 import io.waveline.cluster.timing.Timing.SpeedProbe;
 import io.waveline.cluster.timing.Timing.SpeedProbes;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
+import io.waveline.cluster.pipeline.protocol.HeaderRequests;
 import io.waveline.detector.step.Localizer;
 import io.waveline.detector.step.Summaries;
 import java.util.HashMap;
@@ -187,6 +189,7 @@ public final class TreeNode {
       stepWindowMs = request.windowStartMs();
       stepLagsMs.clear();
       stepRoundCount = 0;
+      owner.markWindowQueried(stepWindowMs);
     }
     Gather gather = new Gather(request, responder);
     gathers.add(gather);
@@ -227,6 +230,13 @@ public final class TreeNode {
       }
       case BENCHMARK -> measureSpeed(onResult);
       case TIMINGS -> onResult.accept(answerTimes.encodeTimings(request.windowStartMs()));
+      case CLOSING_HEADERS -> {
+        long endMs = request.windowStartMs() + Windows.LENGTH_MS;
+        List<byte[]> batches = owner.listMessages(endMs, endMs + HeaderRequests.decodeHorizonMs(request));
+        services
+            .stepExecutor()
+            .offload(attempt, request.windowStartMs(), () -> HeaderRequests.createAnswer(request, batches), onResult);
+      }
       case LOAD -> onResult.accept(analyses.encodeLoad(request.windowStartMs()));
       case FIND_MESSAGES ->
           onResult.accept(
@@ -248,7 +258,7 @@ public final class TreeNode {
     return gathers.stream()
         .anyMatch(
             gather ->
-                gather.request.type() == TreeRequest.Type.QUERY
+                (gather.request.type() == TreeRequest.Type.QUERY || gather.request.type() == TreeRequest.Type.CLOSING_HEADERS)
                     && gather.pendingIds.stream().anyMatch(childIds::contains));
   }
 

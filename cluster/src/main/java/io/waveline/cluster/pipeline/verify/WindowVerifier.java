@@ -11,6 +11,7 @@ import io.waveline.detector.step.WindowWorker;
 import io.waveline.runtime.EventLoop;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
+import io.waveline.coverage.ClosingHeaders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -57,6 +58,7 @@ public final class WindowVerifier {
     private final InputLoader inputs =
         new InputLoader(services.loop(), services.segments(), messages::add, this::fail);
     private final long historyId = services.membership().getHistoryId();
+    private ClosingHeaders closingHeaders = ClosingHeaders.NONE;
     private boolean finished;
 
     Run(CommittedWindow commit, Consumer<Verification> callback) {
@@ -97,6 +99,7 @@ public final class WindowVerifier {
                 .formatted(manifest.computeMessageBytes(), availableBytes.getAsLong()));
         return;
       }
+      closingHeaders = manifest.closingHeaders();
       inputs.loadInputs(commit.line().startMs(), manifest, this::recomputeWindow);
     }
 
@@ -131,7 +134,7 @@ public final class WindowVerifier {
                   context,
                   Compression.decompress(inputs.getCompressedCheckpoint()),
                   Parallelism.NONE)
-              .setHistoryId(historyId);
+              .setHistoryId(historyId).setClosingHeaders(closingHeaders);
       WindowWorker worker = new WindowWorker(context, messages);
       while (!localizer.isDone()) {
         localizer.accept(List.of(worker.answer(localizer.getQuery())));
