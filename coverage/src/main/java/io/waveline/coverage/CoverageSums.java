@@ -28,7 +28,6 @@ public final class CoverageSums {
   private static final double MAX_MISSED_RACK_SHARE = 0.02;
 
   private static final double MAX_CHANCE_IDLE_SHARE = 0.45;
-  private static final int MAX_CHANCE_PAUSE_SECONDS = 3;
   private static final double MAX_LOSS_ODDS = 9;
 
   private static final int PERIOD_COUNT = ExportTimer.MAX_PAUSE_SECONDS + 1;
@@ -69,6 +68,9 @@ public final class CoverageSums {
   /** A window's records by the period of their source in seconds; at 0 if that is not known yet. */
   private final long[] recordsByPeriod = new long[PERIOD_COUNT];
 
+  /** The part of those whose sources need a horizon. Continuous ones that do are at 2. */
+  private final long[] waitingRecordsByPeriod = new long[PERIOD_COUNT];
+
   CoverageSums() {}
 
   public static CoverageSums merge(List<CoverageSums> parts) {
@@ -79,6 +81,7 @@ public final class CoverageSums {
       sum.lastSecond.addAll(part.lastSecond);
       addArray(part.totals, sum.totals);
       addArray(part.recordsByPeriod, sum.recordsByPeriod);
+      addArray(part.waitingRecordsByPeriod, sum.waitingRecordsByPeriod);
     }
     return sum;
   }
@@ -112,19 +115,20 @@ public final class CoverageSums {
       add(Total.FLUSH_SOURCES, 1);
       add(Total.JITTER_MS, 1000 * timer.getJitter());
     }
-    boolean mayPauseLonger =
-        timer.isShort()
-            && (!timer.isKnown() || (timer.isContinuous() && timer.lastSecond < WINDOW_SECONDS - 1));
     double rate = model.isIdle() || (!observation.hadTimer && observation.rate > 0) ? observation.rate : model.baseRate;
     rate /= timer.isKnown() ? 1 : WINDOW_SECONDS;
     // No horizon closes a source that has stopped, or whose pauses are too long.
     if (timer.lastSecond >= -ExportTimer.MAX_PAUSE_SECONDS * WINDOW_SECONDS
         && timer.getHistorySeconds() > 0
         && timer.longPauseSeconds == 0) {
-      int period = mayPauseLonger ? 0 : (int) Math.round(timer.getPeriod());
-      // Without a horizon, a cut of a source that often pauses by chance would not be overdue.
-      period = period == 1 && timer.getTimeoutSeconds() > MAX_CHANCE_PAUSE_SECONDS ? 2 : period;
-      recordsByPeriod[Math.min(period, PERIOD_COUNT - 1)] += Math.round(WINDOW_SECONDS * rate);
+      boolean hasPaused = timer.lastSecond < WINDOW_SECONDS - 1;
+      boolean isUnknown = timer.isShort() && (!timer.isKnown() || (timer.isContinuous() && hasPaused));
+      int period = isUnknown ? 0 : (int) Math.min(PERIOD_COUNT - 1, Math.round(timer.getPeriod()));
+      long records = Math.round(WINDOW_SECONDS * rate);
+      recordsByPeriod[period] += records;
+      if (isUnknown ? hasPaused : model.needsHorizon()) {
+        waitingRecordsByPeriod[period == 1 ? 2 : period] += records;
+      }
     }
   }
 
@@ -145,8 +149,8 @@ public final class CoverageSums {
   }
 
   /**
-   * Returns the least whole number of windows within which nearly all records' sources send again.
-   * Continuous sources need none.
+   * Returns the least whole number of windows within which the sources of nearly all records send again,
+   * or need no horizon.
    */
   int computeHorizonMs() {
     double total = (double) Arrays.stream(recordsByPeriod).sum();
@@ -154,7 +158,7 @@ public final class CoverageSums {
       double open = 0;
       for (int index = 0; index < PERIOD_COUNT; index++) {
         int period = index == 0 ? getTypicalPeriod() : index;
-        open += period == 1 ? 0 : (double) recordsByPeriod[index] * Math.max(0, period - seconds) / period;
+        open += period == 1 ? 0 : (double) waitingRecordsByPeriod[index] * Math.max(0, period - seconds) / period;
       }
       if (open <= MAX_OPEN_SHARE * total) {
         return 1000 * seconds;
@@ -228,6 +232,7 @@ public final class CoverageSums {
     lastSecond.writeTo(writer);
     writeArray(totals, writer);
     writeArray(recordsByPeriod, writer);
+    writeArray(waitingRecordsByPeriod, writer);
   }
 
   public static CoverageSums readFrom(BinaryReader reader) {
@@ -239,6 +244,7 @@ public final class CoverageSums {
     sums.lastSecond.readSums(reader);
     readArray(reader, sums.totals);
     readArray(reader, sums.recordsByPeriod);
+    readArray(reader, sums.waitingRecordsByPeriod);
     return sums;
   }
 

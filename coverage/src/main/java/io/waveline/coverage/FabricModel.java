@@ -10,7 +10,7 @@ import io.waveline.window.checkpoint.Section;
  *
  * @param horizonMs see {@link CoverageEstimator#getHorizonMs}
  * @param typicalPeriod see {@link CoverageSums#getTypicalPeriod}
- * @param lossOdds see {@link CoverageSums#getLossOdds}. A rise counts twice, because the next window
+ * @param lossOdds the recent {@link CoverageSums#getLossOdds}. A rise counts twice, because the next window
  shows the rest of it
  * @param messageSize the mean records in a message with records
  * @param sourceRecords the mean records of a source in a window
@@ -25,6 +25,8 @@ record FabricModel(int horizonMs, int typicalPeriod, float lossOdds, float messa
   /** Has only the {@link #surgeSlope}, up to analysis version 15. */
   private static final Section SURGE_SECTION = new Section("surge_response", 1);
 
+  private static final double MIN_ODDS_SCORE = 3;
+  private static final double ODDS_WEIGHT = 0.25;
   private static final double SLOPE_WEIGHT = 0.5;
 
   FabricModel learnWindow(CoverageSums sums) {
@@ -39,10 +41,25 @@ record FabricModel(int horizonMs, int typicalPeriod, float lossOdds, float messa
             : surgeSlope;
     return new FabricModel(
         sums.computeHorizonMs(),
- sums.getTypicalPeriod(), (float) (sums.getLossOdds() + Math.max(0, sums.getLossOdds() - lossOdds)),
+ sums.getTypicalPeriod(), (float) (lossOdds + (sums.getLossOdds() - lossOdds) * (isLossSteady(sums) ? ODDS_WEIGHT : sums.getLossOdds() > lossOdds ? 2 : 1)),
         (float) (records / sums.get(Total.MESSAGES)),
         (float) (records / sums.get(Total.SOURCES)),
         (float) (surgeSlope + SLOPE_WEIGHT * (slope - surgeSlope)));
+  }
+
+  /**
+   * Returns the messages that each of the {@link SeparateCounters} has lost after its last one,
+   * beyond its leading gap. At a steady loss rate, that gap stands for them. Of a rise, the window
+   * shows about half.
+   */
+  double estimateTrailingMessages(CoverageSums sums) {
+    double rise = sums.getLossOdds() - lossOdds;
+    return Math.max(0, isLossSteady(sums) ? -rise : 2 * rise);
+  }
+
+  private boolean isLossSteady(CoverageSums sums) {
+    double variance = (sums.getLossOdds() + lossOdds) / (sums.get(Total.MEASURED_MESSAGES) + 1);
+    return sums.getLossOdds() > 0 && Math.abs(sums.getLossOdds() - lossOdds) < MIN_ODDS_SCORE * Math.sqrt(variance);
   }
 
   /**

@@ -8,10 +8,16 @@ import io.waveline.common.BinaryWriter;
  * states them, except sFlow's sample numbers.
  *
  * <p>An outage loses messages of the mean size. Queues, policers and a small MTU drop the large ones
- * first, so a message in a short gap counts as the window's largest. It counts as the largest of
+ * first, so a message in a short gap counts as {@link #MIN_SHARE} of the window's largest. It counts as the largest of
  * earlier windows if those have ceased while at least half as many messages are lost.
  */
 final class LostMessageSize {
+  /**
+   * Above 5/7, so that a window that lacks 7% of its records is incomplete. A larger share makes
+   * more windows incomplete under light loss.
+   */
+  private static final double MIN_SHARE = 0.85;
+
   /** Random loss among templates and counter samples alone stays below this many for each one. */
   private static final int MAX_LOST_PER_EMPTY_MESSAGE = 4;
 
@@ -47,10 +53,11 @@ final class LostMessageSize {
     if (!hasLostLarge) {
       learnLargeMessages(tally, largeCount);
     }
-    double size = lostCount / tally.runs.size() > StreamTally.MAX_RANDOM_GAP_MESSAGES ? meanSize : Math.max(meanSize, tally.sizes.maxSize);
+    boolean hasSampleNumbers = tally.unit == StreamTally.SequenceUnit.UNTIMED_DATAGRAMS;
+    double size = hasSampleNumbers ? meanSize : boundSize(lostCount / tally.runs.size(), tally.sizes.maxSize);
     size += hasLostLarge ? Math.max(0, fullSize - size) * Math.min(1, 2 * largeCount / lostCount) : 0;
     size *= (double) tally.activeMessageCount / tally.messageCount;
-    if (lostCount <= 0 || tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS) {
+    if (lostCount <= 0 || !hasSampleNumbers) {
       return size;
     }
     // A data source shows its part of a gap only with its next sample.
@@ -69,10 +76,11 @@ final class LostMessageSize {
 
   /** Returns the records in each of {@code gapCount} messages that follow the delivered ones. */
   double getSize(double gapCount, double defaultSize) {
-    if (messageCount == 0) {
-      return defaultSize;
-    }
-    return gapCount > StreamTally.MAX_RANDOM_GAP_MESSAGES ? meanSize : Math.max(meanSize, fullSize);
+    return messageCount == 0 ? defaultSize : boundSize(gapCount, fullSize);
+  }
+
+  private double boundSize(double gapCount, int maxSize) {
+    return gapCount > StreamTally.MAX_RANDOM_GAP_MESSAGES ? meanSize : Math.max(meanSize, MIN_SHARE * maxSize);
   }
 
   boolean isFull(int size, StreamTally tally) {

@@ -107,11 +107,7 @@ final class SourceLoss {
     } else if (isOverdue(trailing.toSecond)) {
       return records + forecastEdge(trailing);
     }
-    // Much of the loss of separate counters follows their last messages. At a steady loss rate,
-    // the leading gaps stand for that. Of a rise, the window shows about half, and fewer
- // gaps by chance do not lower it.
-    double rise = sums.getLossOdds() - fabric.lossOdds();
-    records += Math.max(2 * rise, Math.min(-rise, sums.getLossOdds())) * observation.counterRecords;
+    records += observation.counterRecords > 0 ? fabric.estimateTrailingMessages(sums) * observation.counterRecords : 0;
     return records + (period == 1 && observation.messageCount > 0 && !model.isSilent ? lastSecond.estimateRecords(model) : 0);
   }
 
@@ -193,9 +189,12 @@ final class SourceLoss {
           || rate > SourceModel.SURGE_FACTOR * (double) observation.recordsBySecond[second]) {
         double expected = Math.max(minRate, rate * getExpectedProfile(second));
         records += Math.max(0, expected - observation.getEmittedRecords(second));
+      } else if (isLeading && !observation.hasDivisibleSeconds() && timeoutSeconds > 1) {
+        // The excess of the first message stands for the seconds before it that were idle.
+        records += rate - observation.getEmittedRecords(second);
       }
     }
-    return records;
+    return Math.max(0, records);
   }
 
   /**

@@ -19,6 +19,9 @@ final class SourceModel {
   /** In its first windows, the base rate is the latest rate. */
   static final int INITIAL_WINDOW_COUNT = 2;
 
+  /** After longer pauses by chance, too few of the sources that are cut off are overdue. */
+  private static final int MAX_CHANCE_PAUSE_SECONDS = 3;
+
   private static final double MIN_RATE = 1e-3;
 
   /** Per window, so that a lasting tenfold rise becomes the base in about 20 minutes. */
@@ -67,6 +70,9 @@ final class SourceModel {
   /** Whether its records were overdue at the end of the last window. */
   boolean isSilent;
 
+  /** Whether its last window with records had several messages in a second, or lost some. */
+  private boolean hasDivisibleFlushes;
+
   /** Whether a message since its last records has shown a gap or a reset. */
   private boolean hasLostRecords;
 
@@ -89,6 +95,17 @@ final class SourceModel {
   /** Returns whether no records are expected, because it is new or known to have none to send. */
   boolean isIdle() {
     return baseRate == 0 || idleTimeoutSeconds > 0;
+  }
+
+  /**
+   * Returns whether only its next number can tell if a window's end lacks records. A punctual flush
+   * of one message has arrived or is overdue, and so have the messages of a busy source. Requires a
+   * known timer.
+   */
+  boolean needsHorizon() {
+    return timer.isContinuous()
+        ? timer.getTimeoutSeconds() > MAX_CHANCE_PAUSE_SECONDS
+        : hasDivisibleFlushes || timer.getFlushSeconds() > 1 || timer.getJitter() > 0;
   }
 
   /** Returns whether it has no records in this window, but had some within the last period. */
@@ -126,6 +143,10 @@ final class SourceModel {
       }
     }
     hasLostRecords = followsLoss;
+    if (observation.messageCount > 0) {
+      // The gap of a missed flush is no sign of further messages.
+      hasDivisibleFlushes = observation.hasDivisibleSeconds() || (leading.records > 0 && !isSilent);
+    }
     timer.hasLongPauses |= hadLongPause && observation.messageCount > 0 && leading.toSecond - leading.fromSecond > ExportTimer.MAX_PAUSE_SECONDS;
     timer.hasLongPauses &= timer.longPauseSeconds > 0;
     if (observation.hasEdges) {
@@ -236,7 +257,7 @@ final class SourceModel {
     writer.writeSignedVarLong(lastMessageSecond).writeVarLong(silentSeconds);
     writer.writeVarLong(unrecordedSeconds).writeVarLong(idleTimeoutSeconds);
     writer.writeBoolean(isSilent).writeBoolean(hasShortfall).writeBoolean(wasRouted);
-    writer.writeFloat(minRate).writeBoolean(hasLostRecords).writeBoolean(endedWithFullMessage);
+    writer.writeFloat(minRate).writeBoolean(hasDivisibleFlushes).writeBoolean(hasLostRecords).writeBoolean(endedWithFullMessage);
   }
 
   static SourceModel readFrom(BinaryReader reader) {
@@ -255,6 +276,7 @@ final class SourceModel {
     model.hasShortfall = reader.readBoolean();
     model.wasRouted = reader.readBoolean();
     model.minRate = reader.readFloat();
+    model.hasDivisibleFlushes = reader.readBoolean();
     model.hasLostRecords = reader.readBoolean();
     model.endedWithFullMessage = reader.readBoolean();
     return model;

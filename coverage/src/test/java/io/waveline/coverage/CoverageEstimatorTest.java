@@ -243,7 +243,6 @@ class CoverageEstimatorTest {
               talliesByWindow.get(window),
               ExportGenerator.selectHeaders(headers.stream(), 5 * window, horizonMs),
               new RemoteRecords());
-if (Math.abs(coverage.coverage() - (double) coverage.recordCount() / emittedRecordCounts[window])>.02) System.out.println("DBG "+window+" "+horizonMs+" "+coverage.coverage()+" "+(double) coverage.recordCount() / emittedRecordCounts[window]);
       maxError =
           Math.max(
               maxError,

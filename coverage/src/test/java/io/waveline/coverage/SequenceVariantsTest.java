@@ -445,9 +445,14 @@ class SequenceVariantsTest {
         }
       }
       WindowCoverage coverage = advanceWindow(FABRIC);
+      // A lost message of unstated size counts as 85% of the largest, which is about 25 records.
+      double lostCount = emittedCount - coverage.recordCount();
+      double maxLostCount = lostCount * (rule == SequenceRule.MESSAGES ? 25 / 15.5 : 1);
+      double tolerance = lossRate == 0 ? 0 : 0.02;
       assertThat(coverage.coverage())
-          .isCloseTo(
-              (double) coverage.recordCount() / emittedCount, within(lossRate == 0 ? 0.0 : 0.02));
+          .isBetween(
+              coverage.recordCount() / (coverage.recordCount() + maxLostCount) - tolerance,
+              coverage.recordCount() / emittedCount + tolerance);
     }
   }
 

@@ -349,20 +349,17 @@ class TrueCoverageTest {
 
   /** Two agents drop 90% of the samples of 48 ports, whose first counters are only baselines. */
   @Test
-  //XF@ExpectedFailure(bug = "first-drops", message = "2: 0.96")
   void statusIsRightBeforeMostPortsHaveStatedTheirDropsTwice() throws MalformedDatagramException {
     statusIsRightInARandomScenario(50_179);
   }
 
   /** The estimate of a real loss of 2.9% exceeds 5%. */
   @Test
-  //XF@ExpectedFailure(bug = "overstated-loss", message = "true 0.971")
   void statusIsRightWhenAnAgentIsCutOffForTheEndOfAWindow() throws MalformedDatagramException {
     statusIsRightInARandomScenario(50_921);
   }
 
   @Test
-  //XF@ExpectedFailure(bug = "overstated-loss", message = "true 0.971")
   void statusIsRightWhenFourAgentsLoseATenthOfTheirDatagrams() throws MalformedDatagramException {
     statusIsRightInARandomScenario(60_242);
   }
