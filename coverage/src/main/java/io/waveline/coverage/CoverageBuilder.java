@@ -144,7 +144,9 @@ final class CoverageBuilder {
             exporter ->
                 new ExporterReport.Exporter(
                     exporter.address.toString(),
-                    exporter.device == Topology.NONE ? null : topology.getDeviceName(exporter.device),
+                    exporter.device == Topology.NONE
+                        ? null
+                        : topology.getDeviceName(exporter.device),
                     exporter.recordCount,
                     Math.round((double) exporter.getMissingRecords()),
                     exporter.silentMs))

@@ -69,7 +69,9 @@ public final class CoverageEstimator {
         Stream.<List<ExporterState>>generate(ArrayList::new)
             .limit(topology.getRegionCount() + 1L)
             .toList();
-    states.getStates().forEach(state -> parts.get(findPartition(topology, state.address)).add(state));
+    states
+        .getStates()
+        .forEach(state -> parts.get(findPartition(topology, state.address)).add(state));
     return parts.stream()
         .map(part -> new CoverageEstimator(new ExporterStates(part), fabric))
         .toList();

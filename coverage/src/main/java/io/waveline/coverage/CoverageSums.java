@@ -86,8 +86,10 @@ public final class CoverageSums {
     return sum;
   }
 
-  /** Adds a source of the switch {@code device}, after {@link SourceModel#observeWindow}. Only
- the rate of a comparable one predicts that of others. */
+  /**
+   * Adds a source of the switch {@code device}, after {@link SourceModel#observeWindow}. Only the
+   * rate of a comparable one predicts that of others.
+   */
   void addSource(SourceModel model, Topology topology, int device, boolean isComparable) {
     SourceObservation observation = model.observation;
     if (isComparable) {
@@ -115,14 +117,18 @@ public final class CoverageSums {
       add(Total.FLUSH_SOURCES, 1);
       add(Total.JITTER_MS, 1000 * timer.getJitter());
     }
-    double rate = model.isIdle() || (!observation.hadTimer && observation.rate > 0) ? observation.rate : model.baseRate;
+    double rate =
+        model.isIdle() || (!observation.hadTimer && observation.rate > 0)
+            ? observation.rate
+            : model.baseRate;
     rate /= timer.isKnown() ? 1 : WINDOW_SECONDS;
     // No horizon closes a source that has stopped, or whose pauses are too long.
     if (timer.lastSecond >= -ExportTimer.MAX_PAUSE_SECONDS * WINDOW_SECONDS
         && timer.getHistorySeconds() > 0
         && timer.longPauseSeconds == 0) {
       boolean hasPaused = timer.lastSecond < WINDOW_SECONDS - 1;
-      boolean isUnknown = timer.isShort() && (!timer.isKnown() || (timer.isContinuous() && hasPaused));
+      boolean isUnknown =
+          timer.isShort() && (!timer.isKnown() || (timer.isContinuous() && hasPaused));
       int period = isUnknown ? 0 : (int) Math.min(PERIOD_COUNT - 1, Math.round(timer.getPeriod()));
       long records = Math.round(WINDOW_SECONDS * rate);
       recordsByPeriod[period] += records;
@@ -149,8 +155,8 @@ public final class CoverageSums {
   }
 
   /**
-   * Returns the least whole number of windows within which the sources of nearly all records send again,
-   * or need no horizon.
+   * Returns the least whole number of windows within which the sources of nearly all records send
+   * again, or need no horizon.
    */
   int computeHorizonMs() {
     double total = (double) Arrays.stream(recordsByPeriod).sum();
@@ -158,7 +164,10 @@ public final class CoverageSums {
       double open = 0;
       for (int index = 0; index < PERIOD_COUNT; index++) {
         int period = index == 0 ? getTypicalPeriod() : index;
-        open += period == 1 ? 0 : (double) waitingRecordsByPeriod[index] * Math.max(0, period - seconds) / period;
+        open +=
+            period == 1
+                ? 0
+                : (double) waitingRecordsByPeriod[index] * Math.max(0, period - seconds) / period;
       }
       if (open <= MAX_OPEN_SHARE * total) {
         return 1000 * seconds;
@@ -208,7 +217,8 @@ public final class CoverageSums {
   }
 
   static double computeVariance(double expectedRecords) {
-    return expectedRecords * (1 + expectedRecords * MIN_RELATIVE_DEVIATION * MIN_RELATIVE_DEVIATION);
+    return expectedRecords
+        * (1 + expectedRecords * MIN_RELATIVE_DEVIATION * MIN_RELATIVE_DEVIATION);
   }
 
   /** An incast, or the order of an exporter's records, can keep busy racks out of the sample. */

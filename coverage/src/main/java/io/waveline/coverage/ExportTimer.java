@@ -74,7 +74,8 @@ final class ExportTimer {
   boolean isContinuous() {
     int lastRun = Long.numberOfTrailingZeros(~history);
     int skipped = lastRun > WINDOW_SECONDS || lastRun == getHistorySeconds() ? 1 : lastRun;
-    return isKnown() && 20 * (Long.bitCount(history) - skipped) > 11 * (getHistorySeconds() - skipped);
+    return isKnown()
+        && 20 * (Long.bitCount(history) - skipped) > 11 * (getHistorySeconds() - skipped);
   }
 
   /** Returns the mean seconds between the starts of two flushes. Requires {@link #isKnown}. */

@@ -49,14 +49,14 @@ final class ExporterLoss {
         model.proveIdle();
       }
       addSource(model, loss, state.isRetired || isDrained, exporter);
-      model.learnWindow(
-          peers, !isDrained && !inputs.maintained().containsDevice(device));
+      model.learnWindow(peers, !isDrained && !inputs.maintained().containsDevice(device));
       model.isSilent = !model.isIdle() && !state.isRetired && loss.isOverdue(WINDOW_SECONDS);
       model.isSilent &= !model.observation.trailing.isGapless();
       exporter.isLossy |= model.isSilent;
       if (!model.isIdle()) {
         silentSeconds =
-            Math.min(silentSeconds, model.isSilent ? model.silentSeconds + model.unrecordedSeconds : 0);
+            Math.min(
+                silentSeconds, model.isSilent ? model.silentSeconds + model.unrecordedSeconds : 0);
       }
     }
     exporter.silentMs = silentSeconds == Long.MAX_VALUE ? 0 : 1000 * silentSeconds;
@@ -147,12 +147,15 @@ final class ExporterLoss {
         state.models.remove(index);
         losses.remove(index);
       } else if (!model.isIdle() && model.observation.rate > 0) {
-        model.baseRate *= (float) (model.observation.rate / Math.max(1, losses.get(index).predictPeerRate()));
+        model.baseRate *=
+            (float) (model.observation.rate / Math.max(1, losses.get(index).predictPeerRate()));
       }
     }
   }
 
   private static boolean hasJustStopped(SourceModel model, SourceLoss loss) {
-    return model.mayHaveJustStopped() && loss.isOverdue(WINDOW_SECONDS) && !loss.isOverdue(-WINDOW_SECONDS);
+    return model.mayHaveJustStopped()
+        && loss.isOverdue(WINDOW_SECONDS)
+        && !loss.isOverdue(-WINDOW_SECONDS);
   }
 }

@@ -5,9 +5,6 @@ import io.waveline.coverage.SourceAssignment.Delivery;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.window.AnalysisSettings;
-import io.waveline.window.WindowContext;
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -67,7 +64,8 @@ final class ExporterState {
       excessRate += model.observation.rate - model.baseRate;
     }
     // The rise of such an exporter's other sources may be a failover.
-    boolean hasStoppedSource = models.size() > 1 && models.stream().anyMatch(SourceModel::mayHaveJustStopped);
+    boolean hasStoppedSource =
+        models.size() > 1 && models.stream().anyMatch(SourceModel::mayHaveJustStopped);
     for (int index = 0; isPeer && index < models.size(); index++) {
       sums.addSource(models.get(index), topology, device, !hasStoppedSource);
     }
@@ -113,7 +111,9 @@ final class ExporterState {
                             header ->
                                 streams.stream()
                                     .noneMatch(
-                                        other -> !other.equals(latest) && other.key.equals(header.key())))
+                                        other ->
+                                            !other.equals(latest)
+                                                && other.key.equals(header.key())))
                         .toList(),
                     inputs.fabric(),
                     edge));

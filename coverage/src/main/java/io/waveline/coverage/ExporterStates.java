@@ -3,13 +3,9 @@ package io.waveline.coverage;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.IpAddress;
-import io.waveline.window.Parallelism;
-import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -45,7 +41,9 @@ final class ExporterStates {
   void observeWindow(List<StreamTally> tallies, WindowInputs inputs, CoverageSums sums) {
     int[] starts = joinElements(tallies, tally -> tally.key.exporter());
     for (int index = 0; index < states.size(); index++) {
-      states.get(index).observeWindow(tallies.subList(starts[index], starts[index + 1]), inputs, sums);
+      states
+          .get(index)
+          .observeWindow(tallies.subList(starts[index], starts[index + 1]), inputs, sums);
     }
   }
 
@@ -61,7 +59,14 @@ final class ExporterStates {
     streams.sort((left, right) -> left.key.compareProtocols(right.key));
     addElements(
         streams, stream -> stream.key.exporter(), (state, stream) -> state.streams.add(stream));
-    List<SourceModel> models = readElements(checkpoint, ACTIVITY, (reader, version) -> version > ActivityMigration.LAST_VERSION ? SourceModel.readFrom(reader) : ActivityMigration.readModel(reader, version));
+    List<SourceModel> models =
+        readElements(
+            checkpoint,
+            ACTIVITY,
+            (reader, version) ->
+                version > ActivityMigration.LAST_VERSION
+                    ? SourceModel.readFrom(reader)
+                    : ActivityMigration.readModel(reader, version));
     models.sort((left, right) -> left.source.compareTo(right.source));
     addElements(models, model -> model.source.address(), (state, model) -> state.models.add(model));
     List<RackTraffic> racks = readElements(checkpoint, RACKS, RackTraffic::readFrom);

@@ -10,15 +10,22 @@ import io.waveline.window.checkpoint.Section;
  *
  * @param horizonMs see {@link CoverageEstimator#getHorizonMs}
  * @param typicalPeriod see {@link CoverageSums#getTypicalPeriod}
- * @param lossOdds the recent {@link CoverageSums#getLossOdds}. A rise counts twice, because the next window
- shows the rest of it
+ * @param lossOdds the recent {@link CoverageSums#getLossOdds}. A rise counts twice, because the
+ *     next window shows the rest of it
  * @param messageSize the mean records in a message with records
  * @param sourceRecords the mean records of a source in a window
  * @param surgeSlope the further records of a rack for each further record that other racks export
  *     of its hosts, at most 1
  */
-record FabricModel(int horizonMs, int typicalPeriod, float lossOdds, float messageSize, float sourceRecords, float surgeSlope) {
-  static final FabricModel INITIAL = new FabricModel(0, ExportTimer.DEFAULT_PERIOD_SECONDS, 0, 1, 0, 1);
+record FabricModel(
+    int horizonMs,
+    int typicalPeriod,
+    float lossOdds,
+    float messageSize,
+    float sourceRecords,
+    float surgeSlope) {
+  static final FabricModel INITIAL =
+      new FabricModel(0, ExportTimer.DEFAULT_PERIOD_SECONDS, 0, 1, 0, 1);
 
   private static final Section SECTION = new Section("coverage_fabric", 1);
 
@@ -41,7 +48,11 @@ record FabricModel(int horizonMs, int typicalPeriod, float lossOdds, float messa
             : surgeSlope;
     return new FabricModel(
         sums.computeHorizonMs(),
- sums.getTypicalPeriod(), (float) (lossOdds + (sums.getLossOdds() - lossOdds) * (isLossSteady(sums) ? ODDS_WEIGHT : sums.getLossOdds() > lossOdds ? 2 : 1)),
+        sums.getTypicalPeriod(),
+        (float)
+            (lossOdds
+                + (sums.getLossOdds() - lossOdds)
+                    * (isLossSteady(sums) ? ODDS_WEIGHT : sums.getLossOdds() > lossOdds ? 2 : 1)),
         (float) (records / sums.get(Total.MESSAGES)),
         (float) (records / sums.get(Total.SOURCES)),
         (float) (surgeSlope + SLOPE_WEIGHT * (slope - surgeSlope)));
@@ -59,7 +70,8 @@ record FabricModel(int horizonMs, int typicalPeriod, float lossOdds, float messa
 
   private boolean isLossSteady(CoverageSums sums) {
     double variance = (sums.getLossOdds() + lossOdds) / (sums.get(Total.MEASURED_MESSAGES) + 1);
-    return sums.getLossOdds() > 0 && Math.abs(sums.getLossOdds() - lossOdds) < MIN_ODDS_SCORE * Math.sqrt(variance);
+    return sums.getLossOdds() > 0
+        && Math.abs(sums.getLossOdds() - lossOdds) < MIN_ODDS_SCORE * Math.sqrt(variance);
   }
 
   /**
@@ -75,7 +87,9 @@ record FabricModel(int horizonMs, int typicalPeriod, float lossOdds, float messa
         SECTION,
         writer ->
             writer
-                .writeVarLong(horizonMs).writeByte(typicalPeriod).writeFloat(lossOdds)
+                .writeVarLong(horizonMs)
+                .writeByte(typicalPeriod)
+                .writeFloat(lossOdds)
                 .writeFloat(messageSize)
                 .writeFloat(sourceRecords)
                 .writeFloat(surgeSlope));
@@ -87,10 +101,20 @@ record FabricModel(int horizonMs, int typicalPeriod, float lossOdds, float messa
             SECTION,
             reader ->
                 new FabricModel(
-                    reader.readVarInt(), reader.readByte(), reader.readFloat(), reader.readFloat(), reader.readFloat(), reader.readFloat()))
+                    reader.readVarInt(),
+                    reader.readByte(),
+                    reader.readFloat(),
+                    reader.readFloat(),
+                    reader.readFloat(),
+                    reader.readFloat()))
         .orElseGet(
             () ->
                 new FabricModel(
-                    0, INITIAL.typicalPeriod, 0, 1, 0, checkpoint.readSection(SURGE_SECTION, BinaryReader::readFloat).orElse(1f)));
+                    0,
+                    INITIAL.typicalPeriod,
+                    0,
+                    1,
+                    0,
+                    checkpoint.readSection(SURGE_SECTION, BinaryReader::readFloat).orElse(1f)));
   }
 }

@@ -12,8 +12,8 @@ import java.util.function.IntToDoubleFunction;
  * neither a gap nor an overdue message.
  *
  * <p>Null model: a source's last second has the volume of its earlier ones, or more if that of the
- * median source rises. A shortfall is loss if it is significant by itself, or if that of the sum is.
- * A surge that ends at the base rate is no loss.
+ * median source rises. A shortfall is loss if it is significant by itself, or if that of the sum
+ * is. A surge that ends at the base rate is no loss.
  */
 final class LastSecondSums {
   private static final int LAST_SECOND = WINDOW_SECONDS - 1;
@@ -51,7 +51,9 @@ final class LastSecondSums {
 
   void addSource(SourceModel model) {
     SourceObservation observation = model.observation;
-    if (!model.timer.isContinuous() || model.isSilent || model.timer.lastSecond < LAST_SECOND - model.timer.getTimeoutSeconds()) {
+    if (!model.timer.isContinuous()
+        || model.isSilent
+        || model.timer.lastSecond < LAST_SECOND - model.timer.getTimeoutSeconds()) {
       return;
     }
     for (int second = 0; second < WINDOW_SECONDS; second++) {
@@ -81,9 +83,13 @@ final class LastSecondSums {
       return 0;
     }
     double variance =
- computeVariance(observation::getEmittedRecords, second -> mean * (double) records[second] / fabricMean);
+        computeVariance(
+            observation::getEmittedRecords, second -> mean * (double) records[second] / fabricMean);
     double shortfall = medianRise * mean - last;
-    variance = Math.max(medianRise * medianRise * variance, dispersion * CoverageSums.computeVariance(medianRise * mean));
+    variance =
+        Math.max(
+            medianRise * medianRise * variance,
+            dispersion * CoverageSums.computeVariance(medianRise * mean));
     boolean isTruncated =
         (observation.mayBeTruncated || observation.getLastActiveSecond() < LAST_SECOND)
             && (isWidespread
@@ -91,7 +97,9 @@ final class LastSecondSums {
                     && CoverageSums.isShortfall(shortfall, variance)));
     double absentRecords = observation.absentMessageRecords - observation.gapRecords[LAST_SECOND];
     double lostRecords = isTruncated ? shortfall : 0;
-    return observation.absentMessageRecords > 0 ? Math.max(lostRecords, absentRecords) : lostRecords;
+    return observation.absentMessageRecords > 0
+        ? Math.max(lostRecords, absentRecords)
+        : lostRecords;
   }
 
   /** Returns a copy on which {@link #estimateRecords} may be called. */
@@ -114,7 +122,11 @@ final class LastSecondSums {
         Math.max(
             1,
             ((double) moments[VARIANCE] - squares * variance / (mean * mean + 1))
-                / (1 + mean + squares * CoverageSums.MIN_RELATIVE_DEVIATION * CoverageSums.MIN_RELATIVE_DEVIATION));
+                / (1
+                    + mean
+                    + squares
+                        * CoverageSums.MIN_RELATIVE_DEVIATION
+                        * CoverageSums.MIN_RELATIVE_DEVIATION));
     double last = (double) records[LAST_SECOND];
     tested.isEndOfSurge = isEndOfSurge(mean, last, (double) moments[BASE_RATE]);
     tested.isWidespread =
@@ -125,10 +137,12 @@ final class LastSecondSums {
 
   private static boolean isEndOfSurge(double mean, double last, double baseRate) {
     return mean > SourceModel.SURGE_FACTOR * baseRate
-        && !CoverageSums.isShortfall(Math.abs(last - baseRate), CoverageSums.computeVariance(baseRate));
+        && !CoverageSums.isShortfall(
+            Math.abs(last - baseRate), CoverageSums.computeVariance(baseRate));
   }
 
-  private static double computeVariance(IntToDoubleFunction getRecords, IntToDoubleFunction getExpected) {
+  private static double computeVariance(
+      IntToDoubleFunction getRecords, IntToDoubleFunction getExpected) {
     double sum = 0;
     for (int second = 0; second < LAST_SECOND; second++) {
       double deviation = getRecords.applyAsDouble(second) - getExpected.applyAsDouble(second);

@@ -7,9 +7,10 @@ import io.waveline.common.BinaryWriter;
  * The records in a lost message of one stream whose sequence numbers count messages. No number
  * states them, except sFlow's sample numbers.
  *
- * <p>An outage loses messages of the mean size. Queues, policers and a small MTU drop the large ones
- * first, so a message in a short gap counts as {@link #MIN_SHARE} of the window's largest. It counts as the largest of
- * earlier windows if those have ceased while at least half as many messages are lost.
+ * <p>An outage loses messages of the mean size. Queues, policers and a small MTU drop the large
+ * ones first, so a message in a short gap counts as {@link #MIN_SHARE} of the window's largest. It
+ * counts as the largest of earlier windows if those have ceased while at least half as many
+ * messages are lost.
  */
 final class LostMessageSize {
   /**
@@ -43,19 +44,24 @@ final class LostMessageSize {
    */
   double learnWindow(StreamTally tally, double lostCount, double defaultSize) {
     if (tally.recordCount == 0) {
-      return messageCount > 0 || showsLostRecords(tally, lostCount) ? getSize(lostCount, defaultSize) : 0;
+      return messageCount > 0 || showsLostRecords(tally, lostCount)
+          ? getSize(lostCount, defaultSize)
+          : 0;
     }
     int count = messageCount + tally.activeMessageCount;
     meanSize = (float) ((messageCount * (double) meanSize + (double) tally.recordCount) / count);
     messageCount = Math.min(MAX_MESSAGE_COUNT, count);
     double largeCount = largeShare * (tally.messageCount + lostCount);
-    boolean hasLostLarge = tally.sizes.countLarge(fullSize) == 0 && lostCount >= Math.max(1, largeCount / 2);
+    boolean hasLostLarge =
+        tally.sizes.countLarge(fullSize) == 0 && lostCount >= Math.max(1, largeCount / 2);
     if (!hasLostLarge) {
       learnLargeMessages(tally, largeCount);
     }
     boolean hasSampleNumbers = tally.unit == StreamTally.SequenceUnit.UNTIMED_DATAGRAMS;
-    double size = hasSampleNumbers ? meanSize : boundSize(lostCount / tally.runs.size(), tally.sizes.maxSize);
-    size += hasLostLarge ? Math.max(0, fullSize - size) * Math.min(1, 2 * largeCount / lostCount) : 0;
+    double size =
+        hasSampleNumbers ? meanSize : boundSize(lostCount / tally.runs.size(), tally.sizes.maxSize);
+    size +=
+        hasLostLarge ? Math.max(0, fullSize - size) * Math.min(1, 2 * largeCount / lostCount) : 0;
     size *= (double) tally.activeMessageCount / tally.messageCount;
     if (lostCount <= 0 || !hasSampleNumbers) {
       return size;
@@ -63,12 +69,14 @@ final class LostMessageSize {
     // A data source shows its part of a gap only with its next sample.
     double unmeasuredCount = Math.max(0, lostCount - tally.getGapDatagrams());
     double lostSize =
-        ((double) tally.gapSampleCount + unmeasuredCount * size) / (tally.getGapDatagrams() + unmeasuredCount);
+        ((double) tally.gapSampleCount + unmeasuredCount * size)
+            / (tally.getGapDatagrams() + unmeasuredCount);
     return Math.max(lostSize, (double) tally.provenLostSampleCount / lostCount);
   }
 
   private void learnLargeMessages(StreamTally tally, double expectedCount) {
-    boolean isNew = !MessageSizes.isLarge(fullSize, tally.sizes.maxSize) || expectedCount < MIN_LARGE_COUNT;
+    boolean isNew =
+        !MessageSizes.isLarge(fullSize, tally.sizes.maxSize) || expectedCount < MIN_LARGE_COUNT;
     fullSize = isNew ? tally.sizes.maxSize : fullSize;
     double share = (double) tally.sizes.countLarge(fullSize) / tally.messageCount;
     largeShare += (float) ((isNew ? 1 : SourceModel.BASE_WEIGHT) * (share - largeShare));
@@ -80,7 +88,9 @@ final class LostMessageSize {
   }
 
   private double boundSize(double gapCount, int maxSize) {
-    return gapCount > StreamTally.MAX_RANDOM_GAP_MESSAGES ? meanSize : Math.max(meanSize, MIN_SHARE * maxSize);
+    return gapCount > StreamTally.MAX_RANDOM_GAP_MESSAGES
+        ? meanSize
+        : Math.max(meanSize, MIN_SHARE * maxSize);
   }
 
   boolean isFull(int size, StreamTally tally) {

@@ -45,12 +45,15 @@ final class PeerSums {
     long base = Math.round(RATE_UNITS * (double) model.baseRate);
     long rate = Math.round(RATE_UNITS * observation.rate);
     sums[COUNT]++;
-    sums[BASE_CHANGE] += Math.round(RATE_UNITS * RATE_UNITS * (model.computeNextBaseRate() - model.baseRate));
+    sums[BASE_CHANGE] +=
+        Math.round(RATE_UNITS * RATE_UNITS * (model.computeNextBaseRate() - model.baseRate));
     sums[BASE] += base;
     sums[RATE] += rate;
     sums[BASE_SQUARE] += base * base;
     sums[PRODUCT] += base * rate;
-    if (Integer.bitCount(observation.activeSeconds) == WINDOW_SECONDS && !model.isSilent && observation.leading.records < observation.rate / 10) {
+    if (Integer.bitCount(observation.activeSeconds) == WINDOW_SECONDS
+        && !model.isSilent
+        && observation.leading.records < observation.rate / 10) {
       sums[PROFILE_COUNT]++;
       for (int second = 0; second < WINDOW_SECONDS; second++) {
         sums[PROFILE + second] += Math.round(observation.getEmittedRecords(second));

@@ -65,7 +65,8 @@ final class RackTraffic {
   void addToSums(RemoteRecords remote, int device, double excessRate, CoverageSums sums) {
     if (wasBusy) {
       sums.add(Total.BUSY_RACKS, 1);
-      sums.add(Total.MISSED_RACKS, remote.getSample(device).count() < MIN_BUSY_RECORD_COUNT ? 1 : 0);
+      sums.add(
+          Total.MISSED_RACKS, remote.getSample(device).count() < MIN_BUSY_RECORD_COUNT ? 1 : 0);
     }
     double surgeRecords = measureSurgeRecords(remote.volumes, device);
     if (surgeRecords > 0) {
@@ -99,7 +100,11 @@ final class RackTraffic {
 
   /** Begins or ends the idle periods of the {@code models} of a rack without records. */
   void updateIdlePeriods(
-      RemoteRecords remote, int device, Topology topology, CoverageSums sums, List<SourceModel> models) {
+      RemoteRecords remote,
+      int device,
+      Topology topology,
+      CoverageSums sums,
+      List<SourceModel> models) {
     RemoteRecords.Sample sample = remote.getSample(device);
     boolean isIdle = true;
     boolean isReporting = false;
@@ -132,8 +137,7 @@ final class RackTraffic {
    *
    * @param ownRate that surge as of its last records
    */
-  double predictSurgeRate(
-      RemoteRecords remote, int device, double baseRate, double ownRate) {
+  double predictSurgeRate(RemoteRecords remote, int device, double baseRate, double ownRate) {
     double records = measureSurgeRecords(remote.volumes, device);
     // A rack with a longer sampling interval has far fewer records than the other ends.
     double slope = Math.min(1, SourceModel.SURGE_FACTOR * WINDOW_SECONDS * baseRate / baseRecords);
@@ -173,7 +177,11 @@ final class RackTraffic {
     StreamKey.writeAddress(address, writer);
     writer.writeList(witnesses, StreamKey::writeAddress);
     writer.writeFloat(latestShare).writeFloat(idleShare).writeBoolean(wasBusy);
-    writer.writeFloat(baseRecords).writeFloat(baseShare).writeBoolean(isMirrored).writeBoolean(hadSurge);
+    writer
+        .writeFloat(baseRecords)
+        .writeFloat(baseShare)
+        .writeBoolean(isMirrored)
+        .writeBoolean(hadSurge);
   }
 
   /** Version 1 has no volumes. Versions 2 and 3 have three further means. */

@@ -24,8 +24,7 @@ final class SourceAssignment {
   private final List<Delivery> deliveries;
   private final List<SourceModel> models;
 
-  SourceAssignment(
-      List<StreamModel> streams, List<Delivery> deliveries, List<SourceModel> models) {
+  SourceAssignment(List<StreamModel> streams, List<Delivery> deliveries, List<SourceModel> models) {
     this.established = streams.stream().filter(StreamModel::isEstablished).toList();
     this.deliveries =
         deliveries.stream().filter(delivery -> delivery.tally.activeMessageCount > 0).toList();

@@ -30,8 +30,7 @@ final class SourceLoss {
   /** The records a second that a surge of its own adds to the level of its peers. */
   double surgeRate;
 
-  SourceLoss(
-      SourceModel model, CoverageSums sums, PeerSums peers, WindowInputs inputs) {
+  SourceLoss(SourceModel model, CoverageSums sums, PeerSums peers, WindowInputs inputs) {
     this.model = model;
     this.observation = model.observation;
     this.sums = sums;
@@ -47,7 +46,8 @@ final class SourceLoss {
           Math.max(
               timer.getTimeoutSeconds(),
               period > 1
-                  ? (int) Math.round(period + 2 * sums.getMeanJitter() - timer.getFlushSeconds() + 1)
+                  ? (int)
+                      Math.round(period + 2 * sums.getMeanJitter() - timer.getFlushSeconds() + 1)
                   : timer.getHistorySeconds() < Long.SIZE ? chancePause : 0);
     } else if (timer.getHistorySeconds() == 0) {
       // Only gaps have shown its records.
@@ -55,10 +55,11 @@ final class SourceLoss {
       timeoutSeconds = -WINDOW_SECONDS;
     } else {
       int typicalPeriod = sums.getTypicalPeriod();
-      period = timer.longPauseSeconds > 0 ? timer.longPauseSeconds : Math.min(typicalPeriod, WINDOW_SECONDS);
-      timeoutSeconds =
-          Math.max(
-              Math.max(timer.longPauseSeconds, typicalPeriod), chancePause);
+      period =
+          timer.longPauseSeconds > 0
+              ? timer.longPauseSeconds
+              : Math.min(typicalPeriod, WINDOW_SECONDS);
+      timeoutSeconds = Math.max(Math.max(timer.longPauseSeconds, typicalPeriod), chancePause);
     }
     surgeRate = model.surgeRate;
   }
@@ -98,7 +99,8 @@ final class SourceLoss {
     if (observation.hasEdges
         && !leading.isClosed
         && !model.isIdle()
-        && (model.isSilent || observation.previousRecordSecond + timeoutSeconds < leading.toSecond)) {
+        && (model.isSilent
+            || observation.previousRecordSecond + timeoutSeconds < leading.toSecond)) {
       records += forecastEdge(leading);
     }
     Edge trailing = observation.trailing;
@@ -107,8 +109,14 @@ final class SourceLoss {
     } else if (isOverdue(trailing.toSecond)) {
       return records + forecastEdge(trailing);
     }
-    records += observation.counterRecords > 0 ? fabric.estimateTrailingMessages(sums) * observation.counterRecords : 0;
-    return records + (period == 1 && observation.messageCount > 0 && !model.isSilent ? lastSecond.estimateRecords(model) : 0);
+    records +=
+        observation.counterRecords > 0
+            ? fabric.estimateTrailingMessages(sums) * observation.counterRecords
+            : 0;
+    return records
+        + (period == 1 && observation.messageCount > 0 && !model.isSilent
+            ? lastSecond.estimateRecords(model)
+            : 0);
   }
 
   /** Returns this window's part of the records in the closed {@code edge}. */
@@ -147,7 +155,8 @@ final class SourceLoss {
       return 0;
     }
     // A flush ends with a partly filled message, so a gap after such a one is the next flush's.
-    boolean mayBeInEarlierFlush = isLeading ? model.endedWithFullMessage : observation.endsWithFullMessage;
+    boolean mayBeInEarlierFlush =
+        isLeading ? model.endedWithFullMessage : observation.endsWithFullMessage;
     if (period > 1 && !mayBeInEarlierFlush) {
       return isLeading ? 1 : 0;
     }
@@ -167,14 +176,22 @@ final class SourceLoss {
     if (period > 1) {
       double flushRecords = period * predictRate();
       double records = countFlushes(edge) * flushRecords;
-      if (observation.recordsBySecond[edgeSecond] > 0 && (isLeading ? observation.hasDivisibleSeconds() || edge.isClosed : observation.endsWithFullMessage)) {
+      if (observation.recordsBySecond[edgeSecond] > 0
+          && (isLeading
+              ? observation.hasDivisibleSeconds() || edge.isClosed
+              : observation.endsWithFullMessage)) {
         int extraSeconds = (int) Math.ceil(model.timer.getFlushSeconds()) - 1;
         records +=
             Math.max(
                 0,
                 flushRecords
-                    - observation.sumEmittedRecords(edgeSecond - extraSeconds, edgeSecond + extraSeconds)
-                    - (isLeading && observation.endsWithFullMessage && toSecond + extraSeconds >= model.timer.lastSecond ? observation.trailing.records : 0));
+                    - observation.sumEmittedRecords(
+                        edgeSecond - extraSeconds, edgeSecond + extraSeconds)
+                    - (isLeading
+                            && observation.endsWithFullMessage
+                            && toSecond + extraSeconds >= model.timer.lastSecond
+                        ? observation.trailing.records
+                        : 0));
       }
       return records;
     }
@@ -229,7 +246,9 @@ final class SourceLoss {
     double profile = peers.getProfile(second);
     return second < LAST_SECOND || !observation.isReporting
         ? profile
-        : Math.max(profile, Math.min(peers.getProfile(second - 1), (WINDOW_SECONDS - profile) / LAST_SECOND));
+        : Math.max(
+            profile,
+            Math.min(peers.getProfile(second - 1), (WINDOW_SECONDS - profile) / LAST_SECOND));
   }
 
   private double predictRate() {
@@ -257,7 +276,10 @@ final class SourceLoss {
     double duration = timer.getFlushSeconds() - 1;
     double jitter = timer.isKnown() ? Math.max(0, timeoutSeconds + duration - period) : 0;
     double minSecond = Math.max(edge.fromSecond - duration + period / 2, -duration - jitter - 0.5);
-    double maxSecond = Math.min(edge.toSecond - (edge.isClosed || edge == observation.leading ? period / 2 : 0.5), LAST_SECOND + jitter + 0.5);
+    double maxSecond =
+        Math.min(
+            edge.toSecond - (edge.isClosed || edge == observation.leading ? period / 2 : 0.5),
+            LAST_SECOND + jitter + 0.5);
     int anchor = timer.getLastFlushSecond();
     double count =
         Math.floor((maxSecond - anchor) / period) - Math.ceil((minSecond - anchor) / period) + 1;
@@ -295,6 +317,10 @@ final class SourceLoss {
   private double forecastUnstatedDrops() {
     return observation.droppedSampleCount <= observation.recordCount
         ? 0
-        : WINDOW_SECONDS * Math.max(0, Math.max(predictRate(), fabric.sourceRecords() / WINDOW_SECONDS) - observation.rate);
+        : WINDOW_SECONDS
+            * Math.max(
+                0,
+                Math.max(predictRate(), fabric.sourceRecords() / WINDOW_SECONDS)
+                    - observation.rate);
   }
 }

@@ -45,8 +45,10 @@ final class SourceModel {
   /** As of its last records. While the timer is unknown, it is that of the seconds with records. */
   float rate;
 
-  /** The long-term rate outside of surges, or 0 if there is none yet. Without records, it
-   changes as those of its peers do. */
+  /**
+   * The long-term rate outside of surges, or 0 if there is none yet. Without records, it changes as
+   * those of its peers do.
+   */
   float baseRate;
 
   /** Its rate outside of surges at its last records. Nothing shows that it has fallen since. */
@@ -110,7 +112,9 @@ final class SourceModel {
 
   /** Returns whether it has no records in this window, but had some within the last period. */
   boolean mayHaveJustStopped() {
-    return !isIdle() && observation.messageCount == 0 && timer.lastSecond >= -ExportTimer.MAX_PAUSE_SECONDS;
+    return !isIdle()
+        && observation.messageCount == 0
+        && timer.lastSecond >= -ExportTimer.MAX_PAUSE_SECONDS;
   }
 
   /** Expects no records for {@code seconds} and one more period after the present window. */
@@ -134,7 +138,10 @@ final class SourceModel {
     observation.hadTimer = timer.isKnown() || timer.longPauseSeconds > 0;
     SourceObservation.Edge leading = observation.leading;
     boolean hadLongPause = timer.longPauseSeconds > 0;
-    boolean followsLoss = hasLostRecords || leading.records > 0 || (isSilent && observation.hasEdges && !leading.isClosed);
+    boolean followsLoss =
+        hasLostRecords
+            || leading.records > 0
+            || (isSilent && observation.hasEdges && !leading.isClosed);
     for (int second = 0; second < WINDOW_SECONDS; second++) {
       followsLoss |= (observation.gapEndSeconds & 1 << second) != 0;
       if ((observation.activeSeconds & 1 << second) != 0) {
@@ -147,7 +154,10 @@ final class SourceModel {
       // The gap of a missed flush is no sign of further messages.
       hasDivisibleFlushes = observation.hasDivisibleSeconds() || (leading.records > 0 && !isSilent);
     }
-    timer.hasLongPauses |= hadLongPause && observation.messageCount > 0 && leading.toSecond - leading.fromSecond > ExportTimer.MAX_PAUSE_SECONDS;
+    timer.hasLongPauses |=
+        hadLongPause
+            && observation.messageCount > 0
+            && leading.toSecond - leading.fromSecond > ExportTimer.MAX_PAUSE_SECONDS;
     timer.hasLongPauses &= timer.longPauseSeconds > 0;
     if (observation.hasEdges) {
       lastMessageSecond = observation.trailing.fromSecond;
@@ -163,7 +173,8 @@ final class SourceModel {
     if (observation.messageCount == 0) {
       // The gaps of a source whose records are all lost are the only measure of its rate.
       return isIdle() || timer.getHistorySeconds() == 0
-          ? Math.max(0, records + leading.records) / Math.max(1, lastMessageSecond - leading.fromSecond)
+          ? Math.max(0, records + leading.records)
+              / Math.max(1, lastMessageSecond - leading.fromSecond)
           : 0;
     }
     int firstSecond = Integer.numberOfTrailingZeros(observation.activeSeconds);
@@ -174,7 +185,8 @@ final class SourceModel {
     if (!timer.isKnown() && timer.longPauseSeconds == 0 && (!isMeasured || leading.records <= 0)) {
       return records / Integer.bitCount(observation.activeSeconds);
     }
-    boolean followsOutage = seconds > lastSecond - firstSecond + 1 && (isSilent || leading.records > 0);
+    boolean followsOutage =
+        seconds > lastSecond - firstSecond + 1 && (isSilent || leading.records > 0);
     if (timer.isContinuous() && (!isMeasured || (followsOutage && lastSecond > firstSecond + 1))) {
       // The first second may be a part of one.
       return lastSecond > firstSecond
@@ -183,10 +195,18 @@ final class SourceModel {
     }
     double period = timer.isKnown() ? timer.getPeriod() : Math.max(1, timer.longPauseSeconds);
     if (!isMeasured) {
-      return records / (period * Math.max(1, Math.round(Integer.bitCount(observation.activeSeconds) / timer.getFlushSeconds())));
+      return records
+          / (period
+              * Math.max(
+                  1,
+                  Math.round(
+                      Integer.bitCount(observation.activeSeconds) / timer.getFlushSeconds())));
     }
     boolean isEarlierFlushLost =
-        period > 1 && endedWithFullMessage && !observation.endsWithFullMessage && seconds < 1.5 * period;
+        period > 1
+            && endedWithFullMessage
+            && !observation.endsWithFullMessage
+            && seconds < 1.5 * period;
     records += isEarlierFlushLost ? 0 : Math.max(0, leading.records);
     // The rest of a flush that began in the window before completes that one's rate.
     double rest = observation.hadTimer ? Math.max(0, period - seconds) : 0;
@@ -231,7 +251,10 @@ final class SourceModel {
       idleTimeoutSeconds = 0;
     } else {
       surgeRate *= SURGE_DECAY;
-      baseRate = baseRate == 0 ? 0 : (float) Math.clamp(baseRate * peers.getBaseGrowth(), MIN_RATE, MAX_RATE);
+      baseRate =
+          baseRate == 0
+              ? 0
+              : (float) Math.clamp(baseRate * peers.getBaseGrowth(), MIN_RATE, MAX_RATE);
     }
     if (observation.messageCount > 0) {
       endedWithFullMessage = observation.endsWithFullMessage;
@@ -253,11 +276,19 @@ final class SourceModel {
     StreamKey.writeAddress(source.address(), writer);
     writer.writeByte(source.index());
     timer.writeTo(writer);
-    writer.writeFloat(rate).writeFloat(baseRate).writeFloat(surgeRate).writeByte(learnedWindowCount);
+    writer
+        .writeFloat(rate)
+        .writeFloat(baseRate)
+        .writeFloat(surgeRate)
+        .writeByte(learnedWindowCount);
     writer.writeSignedVarLong(lastMessageSecond).writeVarLong(silentSeconds);
     writer.writeVarLong(unrecordedSeconds).writeVarLong(idleTimeoutSeconds);
     writer.writeBoolean(isSilent).writeBoolean(hasShortfall).writeBoolean(wasRouted);
-    writer.writeFloat(minRate).writeBoolean(hasDivisibleFlushes).writeBoolean(hasLostRecords).writeBoolean(endedWithFullMessage);
+    writer
+        .writeFloat(minRate)
+        .writeBoolean(hasDivisibleFlushes)
+        .writeBoolean(hasLostRecords)
+        .writeBoolean(endedWithFullMessage);
   }
 
   static SourceModel readFrom(BinaryReader reader) {

@@ -139,7 +139,9 @@ final class SourceObservation {
       gapRecords[second] +=
           fromSecond == toSecond
               ? records
-              : records / (toSecond - fromSecond) / (second == fromSecond || second == toSecond ? 2 : 1);
+              : records
+                  / (toSecond - fromSecond)
+                  / (second == fromSecond || second == toSecond ? 2 : 1);
     }
   }
 

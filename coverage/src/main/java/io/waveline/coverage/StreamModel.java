@@ -1,7 +1,7 @@
 package io.waveline.coverage;
 
-import static io.waveline.coverage.StreamTally.WINDOW_SECONDS;
 import static io.waveline.coverage.StreamTally.MAX_RANDOM_GAP_MESSAGES;
+import static io.waveline.coverage.StreamTally.WINDOW_SECONDS;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
@@ -121,7 +121,10 @@ final class StreamModel {
    * @param representsSource whether a gapless start proves that the whole source has been idle
    */
   void observe(
-      StreamTally tally, FabricModel fabric, boolean representsSource, SourceObservation observation) {
+      StreamTally tally,
+      FabricModel fabric,
+      boolean representsSource,
+      SourceObservation observation) {
     learnSteps(tally);
     SequenceRule rule = learnRule(tally);
     SequenceRule standardRule = tally.unit.standardRule;
@@ -178,7 +181,8 @@ final class StreamModel {
     // Where numbers count records, undecoded ones also leave a gap.
     double gapRecords = observation.missingRecords + observation.leading.records - earlierRecords;
     observation.missingRecords +=
-        Math.max(0, tally.estimateUndecodedRecords() - (rule == SequenceRule.MESSAGES ? 0 : gapRecords));
+        Math.max(
+            0, tally.estimateUndecodedRecords() - (rule == SequenceRule.MESSAGES ? 0 : gapRecords));
     if (tally.unit == SequenceUnit.UNTIMED_DATAGRAMS) {
       latestRuns = tally.listRuns(rule);
     }
@@ -188,19 +192,23 @@ final class StreamModel {
    * Closes {@code edge} by the first of {@code headers} that continues the stream's numbers. After
    * a reset, the edge stays open, but ends with the first header.
    */
-  void closeEdge(List<ClosingHeaders.Header> headers, FabricModel fabric, SourceObservation.Edge edge) {
+  void closeEdge(
+      List<ClosingHeaders.Header> headers, FabricModel fabric, SourceObservation.Edge edge) {
     if (headers.isEmpty()) {
       return;
     }
     ClosingHeaders.Header first = headers.getFirst();
     edge.toSecond = first.second();
     double maxUnits =
-        MAX_RATE_FACTOR * Math.max(unitsPerSecond, latestRule == SequenceRule.MESSAGES ? 1 : fabric.messageSize())
+        MAX_RATE_FACTOR
+            * Math.max(
+                unitsPerSecond, latestRule == SequenceRule.MESSAGES ? 1 : fabric.messageSize())
             * (first.second() - lastSecond + 1.0);
     long gap =
         counters.isProven()
             ? counters.sumTrailingGaps(headers, maxUnits)
-            : latestRule.getStart(first.sequence(), first.size()) - latestRule.getEnd(lastSequence, lastSize);
+            : latestRule.getStart(first.sequence(), first.size())
+                - latestRule.getEnd(lastSequence, lastSize);
     if (latestRule != SequenceRule.CONSTANT && gap >= 0 && (double) gap <= maxUnits) {
       edge.isClosed = true;
       double size = lostSize.getSize((double) gap, hasCarriedRecords() ? fabric.messageSize() : 0);
@@ -249,7 +257,8 @@ final class StreamModel {
     int firstSecond = tally.getFirstSecond();
     double innerUnits = (double) gaps.innerUnits();
     double unitsPerMessage = tally.estimateUnitsPerMessage(tally.unit.standardRule);
-    if (firstSecond - lastSecond > 1 && gaps.leadingUnits() > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage) {
+    if (firstSecond - lastSecond > 1
+        && gaps.leadingUnits() > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage) {
       observation.leading.records += (double) gaps.leadingUnits() * recordsPerUnit;
     } else {
       innerUnits += (double) gaps.leadingUnits();
@@ -279,7 +288,8 @@ final class StreamModel {
         !hasOtherUnit(rule)
             && (!isIrregular()
                 || isRemainder
-                || hasSmallGaps(tally, rule, MAX_VOLUME_FACTOR * fabric.sourceRecords() / recordsPerUnit));
+                || hasSmallGaps(
+                    tally, rule, MAX_VOLUME_FACTOR * fabric.sourceRecords() / recordsPerUnit));
     boolean isContinued = false;
     boolean hasPredecessor = unitsPerSecond > 0;
     int nextSequence = rule.getEnd(lastSequence, lastSize);
@@ -318,7 +328,9 @@ final class StreamModel {
         } else {
           observation.addInnerGap(lastSecond, run.firstSecond(), gap * recordsPerUnit);
         }
-        if (gap > 0 && gap <= MAX_RANDOM_GAP_MESSAGES * unitsPerMessage && tally.activeMessageCount > 0) {
+        if (gap > 0
+            && gap <= MAX_RANDOM_GAP_MESSAGES * unitsPerMessage
+            && tally.activeMessageCount > 0) {
           observation.lostMessages += gap / unitsPerMessage;
         }
       }
@@ -517,8 +529,8 @@ final class StreamModel {
   /**
    * Version 1 has the next sequence number and no rule, version 2 has no source, version 3 has one
    * counter, and version 4 has counters without ids, which are learned again. Version 5 has no
-   * steps, and version 6 no sizes, biflow steps and pair count. Version 7 has no mean size. Versions 6 to 9 have further fields
-   * for forecasts, and no {@link #latestRule}.
+   * steps, and version 6 no sizes, biflow steps and pair count. Version 7 has no mean size.
+   * Versions 6 to 9 have further fields for forecasts, and no {@link #latestRule}.
    */
   static StreamModel readFrom(BinaryReader reader, int version) {
     StreamModel model = new StreamModel(StreamKey.readFrom(reader));
@@ -563,7 +575,8 @@ final class StreamModel {
       model.lostSize.readMeanSize(reader);
     }
     reader.skipBytes(version == 9 ? 1 : 0);
-    model.latestRule = version > 9 ? SequenceRule.values()[reader.readByte()] : SequenceRule.CONSTANT;
+    model.latestRule =
+        version > 9 ? SequenceRule.values()[reader.readByte()] : SequenceRule.CONSTANT;
     return model;
   }
 }

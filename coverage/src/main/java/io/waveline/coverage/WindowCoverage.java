@@ -1,7 +1,7 @@
 package io.waveline.coverage;
 
-import io.waveline.window.verdict.ExporterReport;
 import io.waveline.window.WindowContext;
+import io.waveline.window.verdict.ExporterReport;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;

@@ -103,7 +103,11 @@ class CoverageEstimatorTest {
       }
       assertThat(
               estimator
-                  .advance(FABRIC.createContext(window), tallies, ClosingHeaders.NONE, new RemoteRecords())
+                  .advance(
+                      FABRIC.createContext(window),
+                      tallies,
+                      ClosingHeaders.NONE,
+                      new RemoteRecords())
                   .isComplete())
           .isEqualTo(window < 4);
     }
@@ -125,7 +129,11 @@ class CoverageEstimatorTest {
       tally.finish();
       assertThat(
               estimator
-                  .advance(FABRIC.createContext(window), List.of(tally), ClosingHeaders.NONE, new RemoteRecords())
+                  .advance(
+                      FABRIC.createContext(window),
+                      List.of(tally),
+                      ClosingHeaders.NONE,
+                      new RemoteRecords())
                   .coverage())
           .isGreaterThan(0.99);
     }
@@ -148,7 +156,8 @@ class CoverageEstimatorTest {
               .advance(
                   FABRIC.createContext(window),
                   tally.messageCount == 0 ? List.of() : List.of(tally),
-                  ClosingHeaders.NONE, new RemoteRecords())
+                  ClosingHeaders.NONE,
+                  new RemoteRecords())
               .coverage();
     }
     assertThat(coverage).isBetween(0.38, 0.42);
@@ -171,10 +180,15 @@ class CoverageEstimatorTest {
       }
       before.finish();
       after.finish();
-      estimator.advance(FABRIC.createContext(0), List.of(before), ClosingHeaders.NONE, new RemoteRecords());
+      estimator.advance(
+          FABRIC.createContext(0), List.of(before), ClosingHeaders.NONE, new RemoteRecords());
       assertThat(
               estimator
-                  .advance(FABRIC.createContext(1), List.of(after), ClosingHeaders.NONE, new RemoteRecords())
+                  .advance(
+                      FABRIC.createContext(1),
+                      List.of(after),
+                      ClosingHeaders.NONE,
+                      new RemoteRecords())
                   .coverage())
           .isEqualTo(1);
     }
@@ -246,7 +260,9 @@ class CoverageEstimatorTest {
       maxError =
           Math.max(
               maxError,
-              Math.abs(coverage.coverage() - (double) coverage.recordCount() / emittedRecordCounts[window]));
+              Math.abs(
+                  coverage.coverage()
+                      - (double) coverage.recordCount() / emittedRecordCounts[window]));
       Checkpoint checkpoint = new Checkpoint(0);
       estimator.writeTo(checkpoint);
       estimator = CoverageEstimator.readFrom(Checkpoint.decode(checkpoint.encode()));

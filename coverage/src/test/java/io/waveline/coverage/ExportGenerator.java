@@ -2,11 +2,10 @@ package io.waveline.coverage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.IpAddress;
-import io.waveline.coverage.ClosingHeaders.Header;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.function.BiConsumer;
+import io.waveline.common.IpAddress;
+import io.waveline.coverage.ClosingHeaders.Header;
 import io.waveline.coverage.StreamTally.SequenceUnit;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.DoublePredicate;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntPredicate;
@@ -84,7 +84,10 @@ final class ExportGenerator {
 
   /** The seconds of its {@code headers} count from the generator's start. */
   private record Window(
-      List<StreamTally> tallies, List<Header> headers, RemoteRecords remoteRecords, long emittedCount) {}
+      List<StreamTally> tallies,
+      List<Header> headers,
+      RemoteRecords remoteRecords,
+      long emittedCount) {}
 
   record Result(int startSecond, double trueCoverage, double coverage) {
     boolean hasWrongStatus() {
@@ -190,7 +193,11 @@ final class ExportGenerator {
       tallies.forEach(StreamTally::finish);
       tallies.sort(Comparator.comparing(StreamTally::getKey));
       windows.add(
-          new Window(tallies, headers, sampleRemoteRecords(tallies, emittedByRack), LongStream.of(emittedByRack).sum()));
+          new Window(
+              tallies,
+              headers,
+              sampleRemoteRecords(tallies, emittedByRack),
+              LongStream.of(emittedByRack).sum()));
     }
     for (int index = 0; index < windows.size(); index++) {
       int endIndex = Math.min(windows.size(), index + 1 + estimator.getHorizonMs() / 5_000);
@@ -203,15 +210,25 @@ final class ExportGenerator {
     int startSecond = 5 * results.size();
     WindowContext context =
         WindowContext.create(
-            StarFabric.START_MS + 1000L * startSecond, topology, topology, history, AnalysisSettings.DEFAULT);
+            StarFabric.START_MS + 1000L * startSecond,
+            topology,
+            topology,
+            history,
+            AnalysisSettings.DEFAULT);
     ClosingHeaders closingHeaders =
- selectHeaders(laterWindows.stream().flatMap(later -> later.headers.stream()), startSecond, 5_000 * laterWindows.size());
+        selectHeaders(
+            laterWindows.stream().flatMap(later -> later.headers.stream()),
+            startSecond,
+            5_000 * laterWindows.size());
     List<CoverageEstimator> parts = estimator.splitByRegion(topology);
     List<CoverageSums> sums = new ArrayList<>();
     for (CoverageEstimator part : parts) {
       List<StreamTally> tallies =
           window.tallies.stream()
-              .filter(tally -> CoverageEstimator.findPartition(topology, tally.key.exporter()) == sums.size())
+              .filter(
+                  tally ->
+                      CoverageEstimator.findPartition(topology, tally.key.exporter())
+                          == sums.size())
               .toList();
       CoverageSums own = part.observeWindow(context, tallies, closingHeaders, window.remoteRecords);
       sums.add(CoverageSums.readFrom(encodeValue(own, CoverageSums::writeTo)));
@@ -221,9 +238,16 @@ final class ExportGenerator {
         WindowCoverage.join(
             context,
             parts.stream()
-                .map(part -> CoveragePart.readFrom(encodeValue(part.concludeWindow(total), CoveragePart::writeTo)))
+                .map(
+                    part ->
+                        CoveragePart.readFrom(
+                            encodeValue(part.concludeWindow(total), CoveragePart::writeTo)))
                 .toList());
-    results.add(new Result(startSecond, (double) coverage.recordCount() / window.emittedCount, coverage.coverage()));
+    results.add(
+        new Result(
+            startSecond,
+            (double) coverage.recordCount() / window.emittedCount,
+            coverage.coverage()));
     Checkpoint checkpoint = new Checkpoint(0);
     CoverageEstimator.join(parts).writeTo(checkpoint);
     estimator = CoverageEstimator.readFrom(Checkpoint.decode(checkpoint.encode()));
@@ -233,8 +257,18 @@ final class ExportGenerator {
   static ClosingHeaders selectHeaders(Stream<Header> headers, int startSecond, int horizonMs) {
     ClosingHeaders.Collector collector = new ClosingHeaders.Collector(0, horizonMs);
     headers
-        .filter(header -> header.second() >= startSecond + 5 && header.second() < startSecond + 5 + horizonMs / 1000)
-        .map(header -> new Header(header.key(), 0, header.second() - startSecond, header.sequence(), header.size()))
+        .filter(
+            header ->
+                header.second() >= startSecond + 5
+                    && header.second() < startSecond + 5 + horizonMs / 1000)
+        .map(
+            header ->
+                new Header(
+                    header.key(),
+                    0,
+                    header.second() - startSecond,
+                    header.sequence(),
+                    header.size()))
         .forEach(collector::addHeader);
     return collector.build();
   }

@@ -479,7 +479,8 @@ class SequenceVariantsTest {
         estimator.advance(
             fabric.createContext(windowIndex++),
             new BinaryReader(summary).readList(StreamTally::readFrom),
-            ClosingHeaders.NONE, new RemoteRecords());
+            ClosingHeaders.NONE,
+            new RemoteRecords());
     Checkpoint checkpoint = new Checkpoint(0);
     estimator.writeTo(checkpoint);
     estimator = CoverageEstimator.readFrom(Checkpoint.decode(checkpoint.encode()));

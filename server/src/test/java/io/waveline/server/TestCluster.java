@@ -297,7 +297,8 @@ public final class TestCluster implements AutoCloseable {
                 new StoredSegment(absentSegment, List.of()),
                 List.of(),
                 List.of(),
-                new RejectedMessages(), ClosingHeaders.NONE)
+                new RejectedMessages(),
+                ClosingHeaders.NONE)
             .encode();
     NodeAccess node = servers.get(waitForLeader()).getNode();
     waitUntil(

@@ -1,14 +1,18 @@
 package io.waveline.detector.offline;
 
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
+import io.waveline.coverage.ClosingHeaders;
 import io.waveline.detector.offline.WindowReader.ClosedWindow;
 import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.detector.step.IdleWindows;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.flow.DatagramSource;
+import io.waveline.flow.FlowMessage;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.admission.AdmissionSink;
 import io.waveline.flow.admission.CaptureFeed;
@@ -29,10 +33,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import io.waveline.coverage.ClosingHeaders;
-import io.waveline.detector.step.InProcessStep;
-import io.waveline.flow.FlowMessage;
-import io.waveline.common.Windows;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -192,7 +192,9 @@ public final class FeedAnalysis implements Closeable {
         .limit(laterCount)
         .flatMap(later -> later.batchesByWorker().stream())
         .flatMap(List::stream)
-        .forEach(batch -> FlowMessage.forEach(batch.getBuffer(), 0, batch.size(), collector::addMessage));
+        .forEach(
+            batch ->
+                FlowMessage.forEach(batch.getBuffer(), 0, batch.size(), collector::addMessage));
     return collector.build();
   }
 

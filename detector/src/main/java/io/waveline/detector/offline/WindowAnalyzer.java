@@ -39,7 +39,10 @@ public final class WindowAnalyzer {
 
   /** Like the above, for a window whose later messages are known. */
   public static WindowResult analyze(
-      WindowContext context, byte[] previousCheckpoint, List<byte[]> messageBatches, ClosingHeaders headers) {
+      WindowContext context,
+      byte[] previousCheckpoint,
+      List<byte[]> messageBatches,
+      ClosingHeaders headers) {
     return new WindowAnalyzer(Parallelism.NONE)
         .analyzeWindow(
             context, previousCheckpoint, List.of(messageBatches), headers, WindowWorker::addBatch);
@@ -51,7 +54,8 @@ public final class WindowAnalyzer {
       byte[] previousCheckpoint,
       List<List<B>> batchesByWorker,
       BiConsumer<WindowWorker, B> addBatch) {
-    return analyzeWindow(context, previousCheckpoint, batchesByWorker, ClosingHeaders.NONE, addBatch);
+    return analyzeWindow(
+        context, previousCheckpoint, batchesByWorker, ClosingHeaders.NONE, addBatch);
   }
 
   /** Runs one worker for each element of {@code batchesByWorker}, which {@code addBatch} feeds. */
@@ -61,7 +65,9 @@ public final class WindowAnalyzer {
       List<List<B>> batchesByWorker,
       ClosingHeaders headers,
       BiConsumer<WindowWorker, B> addBatch) {
-    InProcessStep localizer = new InProcessStep(context, previousCheckpoint, parallelism, policy).setClosingHeaders(headers);
+    InProcessStep localizer =
+        new InProcessStep(context, previousCheckpoint, parallelism, policy)
+            .setClosingHeaders(headers);
     List<WindowWorker> workers =
         parallelism.mapElements(
             batchesByWorker,

@@ -1,17 +1,11 @@
 package io.waveline.detector.step;
 
+import io.waveline.coverage.ClosingHeaders;
+import io.waveline.coverage.CoverageEstimator;
 import io.waveline.detector.DrainAnalysis;
-import io.waveline.coverage.ClosingHeaders;
-import io.waveline.coverage.CoverageEstimator;
 import io.waveline.detector.partition.PartitionLayout;
-import io.waveline.coverage.ClosingHeaders;
-import io.waveline.coverage.CoverageEstimator;
 import io.waveline.detector.partition.RoundReply;
-import io.waveline.coverage.ClosingHeaders;
-import io.waveline.coverage.CoverageEstimator;
 import io.waveline.detector.partition.RoundRequest;
-import io.waveline.coverage.ClosingHeaders;
-import io.waveline.coverage.CoverageEstimator;
 import io.waveline.detector.partition.Stage;
 import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.window.Parallelism;
@@ -99,7 +93,9 @@ public final class InProcessStep {
 
   /** Returns the horizon of the window that follows {@code checkpoint}, which may be empty. */
   public static int readHorizonMs(byte[] checkpoint) {
-    return checkpoint.length == 0 ? 0 : CoverageEstimator.readHorizonMs(Checkpoint.decode(checkpoint));
+    return checkpoint.length == 0
+        ? 0
+        : CoverageEstimator.readHorizonMs(Checkpoint.decode(checkpoint));
   }
 
   /** See {@link Localizer#setClosingHeaders}. It must precede the first {@link #getQuery}. */

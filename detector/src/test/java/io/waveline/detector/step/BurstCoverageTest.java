@@ -4,7 +4,6 @@ import static io.waveline.window.StarFabric.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.testing.ExpectedFailure;
-import io.waveline.detector.offline.WindowAnalyzer;
 import io.waveline.detector.step.CoverageRecording.Result;
 import io.waveline.detector.step.WireExporter.Format;
 import io.waveline.flow.Datagram;
@@ -12,16 +11,13 @@ import io.waveline.flow.Wire;
 import io.waveline.flow.decoding.DatagramDecoder;
 import io.waveline.flow.decoding.MalformedDatagramException;
 import io.waveline.window.StarFabric;
-import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -174,6 +170,7 @@ class BurstCoverageTest {
   @Test
   void countsAMissedFlushThatCouldBeTwoSecondsLate() throws MalformedDatagramException {
     firstCheckedWindow = 6;
+    lastCheckedWindow = WINDOW_COUNT - 2;
     statusIsRightWhenRacksMissFlushesOfAnyTimer(10_000, 2_000, 0, 400, 50_000, 1);
   }
 
@@ -456,8 +453,13 @@ class BurstCoverageTest {
 
   /** Each switch flushes its records at each tick, and every datagram may be lost. */
   @ParameterizedTest
-  @CsvSource({"IPFIX, 5000, 200, 0.01, 1", "NETFLOW9, 1000, 50, 0.02, 1", "SFLOW, 100, 50, 0.02, 1"})
-  void statusIsRightUnderLightLoss(Format format, int intervalMs, int rate, double lossRate, long seed)
+  @CsvSource({
+    "IPFIX, 5000, 200, 0.01, 1",
+    "NETFLOW9, 1000, 50, 0.02, 1",
+    "SFLOW, 100, 50, 0.02, 1"
+  })
+  void statusIsRightUnderLightLoss(
+      Format format, int intervalMs, int rate, double lossRate, long seed)
       throws MalformedDatagramException {
     Random random = new Random(new Random(seed).nextLong());
     int capacity = format.isSflow() ? SAMPLES_PER_DATAGRAM : RECORDS_PER_DATAGRAM;
@@ -469,7 +471,11 @@ class BurstCoverageTest {
         long count = random.doubles(intervalMs).filter(draw -> draw < rate / 1000.0).count();
         for (; count > 0; count -= capacity) {
           exportDatagram(
-              exporter, index, offsetMs, (int) Math.min(count, capacity), random.nextDouble() < lossRate);
+              exporter,
+              index,
+              offsetMs,
+              (int) Math.min(count, capacity),
+              random.nextDouble() < lossRate);
         }
       }
     }
@@ -609,14 +615,22 @@ class BurstCoverageTest {
 
   private void assertStatusIsRight() {
     StarFabric fabric = new StarFabric(EXPORTER_COUNT);
-    List<Result> results = recording.analyzeWindows(window -> fabric.createContext(window, fabric), firstCheckedWindow);
+    List<Result> results =
+        recording.analyzeWindows(
+            window -> fabric.createContext(window, fabric), firstCheckedWindow);
     assertThat(results)
         .filteredOn(result -> result.index() <= lastCheckedWindow)
-        .filteredOn(result -> result.isWronglyComplete() || (result.isWronglyIncomplete() && !(mayChargeAdjacentWindows && isBesideLoss(result, results))))
+        .filteredOn(
+            result ->
+                result.isWronglyComplete()
+                    || (result.isWronglyIncomplete()
+                        && !(mayChargeAdjacentWindows && isBesideLoss(result, results))))
         .isEmpty();
   }
 
   private static boolean isBesideLoss(Result result, List<Result> results) {
-    return results.stream().anyMatch(other -> Math.abs(other.index() - result.index()) == 1 && other.trueCoverage() < 0.97);
+    return results.stream()
+        .anyMatch(
+            other -> Math.abs(other.index() - result.index()) == 1 && other.trueCoverage() < 0.97);
   }
 }

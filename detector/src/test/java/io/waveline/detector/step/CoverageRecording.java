@@ -54,7 +54,9 @@ final class CoverageRecording {
     for (int window = 0; window < emittedCounts.length; window++) {
       WindowContext context = createContext.apply(window);
       int horizonMs =
-          Math.min(InProcessStep.readHorizonMs(checkpoint), WINDOW_MS * (emittedCounts.length - 1 - window));
+          Math.min(
+              InProcessStep.readHorizonMs(checkpoint),
+              WINDOW_MS * (emittedCounts.length - 1 - window));
       ClosingHeaders.Collector headers = new ClosingHeaders.Collector(context.startMs(), horizonMs);
       messagesByWindow.subList(window + 1, window + 1 + horizonMs / WINDOW_MS).stream()
           .flatMap(List::stream)
@@ -64,7 +66,11 @@ final class CoverageRecording {
       checkpoint = result.checkpoint();
       WindowLine line = result.verdict().window();
       all.add(
-          new Result(window, line.coverage(), (double) line.recordCount() / emittedCounts[window], horizonMs));
+          new Result(
+              window,
+              line.coverage(),
+              (double) line.recordCount() / emittedCounts[window],
+              horizonMs));
     }
     results = all.subList(firstIndex, all.size());
     return results;

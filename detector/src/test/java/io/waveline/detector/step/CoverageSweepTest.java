@@ -46,18 +46,25 @@ class CoverageSweepTest {
             .toList();
     Map<String, List<Run>> groups =
         runs.stream()
-            .collect(Collectors.groupingBy(run -> run.family.name(), TreeMap::new, Collectors.toList()));
+            .collect(
+                Collectors.groupingBy(run -> run.family.name(), TreeMap::new, Collectors.toList()));
     groups.put("all", runs);
     groups.forEach(
         (name, group) ->
             System.out.printf(
                 "%-16s wrongly complete %s, wrongly incomplete %s, incomplete without loss %s, mostly wrongly incomplete scenarios %d%n",
                 name,
-                formatShare(group, result -> result.trueCoverage() < 0.93, Result::isWronglyComplete),
-                formatShare(group, result -> result.trueCoverage() > 0.97, Result::isWronglyIncomplete),
-                formatShare(group, result -> result.trueCoverage() == 1, Result::isWronglyIncomplete),
+                formatShare(
+                    group, result -> result.trueCoverage() < 0.93, Result::isWronglyComplete),
+                formatShare(
+                    group, result -> result.trueCoverage() > 0.97, Result::isWronglyIncomplete),
+                formatShare(
+                    group, result -> result.trueCoverage() == 1, Result::isWronglyIncomplete),
                 group.stream()
-                    .filter(run -> 2 * countResults(List.of(run), Result::isWronglyIncomplete) >= run.results.size())
+                    .filter(
+                        run ->
+                            2 * countResults(List.of(run), Result::isWronglyIncomplete)
+                                >= run.results.size())
                     .count()));
     for (Run run : runs) {
       List<Result> wrong =
@@ -71,7 +78,8 @@ class CoverageSweepTest {
     assertThat(runs).allMatch(run -> !run.results.isEmpty());
   }
 
-  private static String formatShare(List<Run> runs, Predicate<Result> isCounted, Predicate<Result> isWrong) {
+  private static String formatShare(
+      List<Run> runs, Predicate<Result> isCounted, Predicate<Result> isWrong) {
     return countResults(runs, isCounted.and(isWrong)) + " of " + countResults(runs, isCounted);
   }
 
@@ -116,16 +124,38 @@ class CoverageSweepTest {
               seed);
       case PARTIAL_FLUSHES ->
           bursts.countsThePartThatEachFlushLoses(
-              flowFormat, timerMs, 10, random.nextInt(1, 9), random.nextBoolean(), impairedCount, pickValue(random, 0, 20_000, 50_000), seed);
+              flowFormat,
+              timerMs,
+              10,
+              random.nextInt(1, 9),
+              random.nextBoolean(),
+              impairedCount,
+              pickValue(random, 0, 20_000, 50_000),
+              seed);
       case LOST_SIZES ->
           bursts.statusIsRightWhenPathsDropFullDatagrams(
-              datagramFormat, impairedCount, pickValue(random, 0, 20_000, 20_000), pickValue(random, 30, 80, 100) / 100.0, 0, seed);
+              datagramFormat,
+              impairedCount,
+              pickValue(random, 0, 20_000, 20_000),
+              pickValue(random, 30, 80, 100) / 100.0,
+              0,
+              seed);
       case VARYING_TRAFFIC ->
           bursts.statusIsRightWhenTheTrafficOfAllSwitchesVaries(
-              anyFormat, pickValue(random, 50, 120, 300), pickValue(random, 100, 250, 1_000), pickValue(random, 0, 30) / 100.0, 0, pickValue(random, 0, 8, 12, 16), seed);
+              anyFormat,
+              pickValue(random, 50, 120, 300),
+              pickValue(random, 100, 250, 1_000),
+              pickValue(random, 0, 30) / 100.0,
+              0,
+              pickValue(random, 0, 8, 12, 16),
+              seed);
       case LIGHT_LOSS ->
           bursts.statusIsRightUnderLightLoss(
-              anyFormat, random.nextBoolean() ? timerMs : pickValue(random, 100, 1_000), pickValue(random, 5, 50, 200), pickValue(random, 5, 10, 20) / 1_000.0, seed);
+              anyFormat,
+              random.nextBoolean() ? timerMs : pickValue(random, 100, 1_000),
+              pickValue(random, 5, 50, 200),
+              pickValue(random, 5, 10, 20) / 1_000.0,
+              seed);
     }
   }
 

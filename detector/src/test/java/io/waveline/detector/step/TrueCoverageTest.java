@@ -3,7 +3,6 @@ package io.waveline.detector.step;
 import static io.waveline.window.StarFabric.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.offline.WindowAnalyzer;
 import io.waveline.detector.step.WireExporter.Format;
 import io.waveline.detector.step.WireExporter.Variant;
@@ -497,7 +496,9 @@ class TrueCoverageTest {
         scenario.loss == Loss.DROPPED_SAMPLES
             && scenario.format == Format.SFLOW
             && scenario.portCount > 4;
-    assertThat(recording.analyzeWindows(window -> createContext(scenario, window), FIRST_CHECKED_WINDOW))
+    assertThat(
+            recording.analyzeWindows(
+                window -> createContext(scenario, window), FIRST_CHECKED_WINDOW))
         .filteredOn(result -> !hasUnstatedDrops || result.index() != scenario.onsetMs / WINDOW_MS)
         .filteredOn(result -> result.isWronglyComplete() || result.isWronglyIncomplete())
         .as("%s", scenario)

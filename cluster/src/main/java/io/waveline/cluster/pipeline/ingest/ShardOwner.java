@@ -32,8 +32,10 @@ import org.slf4j.LoggerFactory;
 public final class ShardOwner {
   private static final Logger LOG = LoggerFactory.getLogger(ShardOwner.class);
 
-  /** Lets the other senders go on while a window waits for one of them. It includes the longest
- horizon. */
+  /**
+   * Lets the other senders go on while a window waits for one of them. It includes the longest
+   * horizon.
+   */
   private static final int NEAR_WINDOW_COUNT = 4;
 
   /**

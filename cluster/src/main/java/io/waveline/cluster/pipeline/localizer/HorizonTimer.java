@@ -88,6 +88,8 @@ final class HorizonTimer {
 
   private long limitToRun(long startMs, int horizonMs) {
     long runEndMs = state.getSkippedWindows().getRunEndMs();
-    return startMs < runEndMs ? Math.min(horizonMs, runEndMs - startMs - Windows.LENGTH_MS) : horizonMs;
+    return startMs < runEndMs
+        ? Math.min(horizonMs, runEndMs - startMs - Windows.LENGTH_MS)
+        : horizonMs;
   }
 }

@@ -2,16 +2,16 @@ package io.waveline.cluster.pipeline.localizer;
 
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.Assignment;
+import io.waveline.cluster.pipeline.protocol.HeaderRequests;
 import io.waveline.cluster.pipeline.protocol.StepFailures;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.cluster.pipeline.tree.TreeNode;
 import io.waveline.cluster.state.ClusterState;
-import io.waveline.coverage.ClosingHeaders;
-import io.waveline.cluster.pipeline.protocol.HeaderRequests;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.WindowInputVersions;
 import io.waveline.common.Compression;
 import io.waveline.common.Windows;
+import io.waveline.coverage.ClosingHeaders;
 import io.waveline.detector.DrainAnalysis;
 import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.Localizer;
@@ -135,7 +135,8 @@ final class StepRunner {
   /** Returns whether a frozen window is waiting for this node's own work. */
   boolean isWorkingLocally() {
     // A prepared step with a frozen window waits for its horizon.
-    return (stepRunning || (!queue.isEmpty() && preparedStep == null)) && !(awaitingSummary && root.isAwaitingChildAnswer());
+    return (stepRunning || (!queue.isEmpty() && preparedStep == null))
+        && !(awaitingSummary && root.isAwaitingChildAnswer());
   }
 
   void addWindow(WindowCommit window) {
@@ -291,7 +292,10 @@ final class StepRunner {
   /** Starts the step of the oldest frozen window, if it has all of its inputs. */
   void startNextStep() {
     InProcessStep step = preparedStep;
-    if (step == null || queue.isEmpty() || !horizons.isReached(queue.getFirst().getStartMs(), getHorizonMs(queue.getFirst(), step))) {
+    if (step == null
+        || queue.isEmpty()
+        || !horizons.isReached(
+            queue.getFirst().getStartMs(), getHorizonMs(queue.getFirst(), step))) {
       return;
     }
     preparedStep = null;
@@ -318,7 +322,11 @@ final class StepRunner {
     }
     awaitingSummary = true;
     root.gatherResults(
-        new TreeRequest(TreeRequest.Type.CLOSING_HEADERS, attempt, startMs, HeaderRequests.encodeQuery(horizonMs)),
+        new TreeRequest(
+            TreeRequest.Type.CLOSING_HEADERS,
+            attempt,
+            startMs,
+            HeaderRequests.encodeQuery(horizonMs)),
         answer ->
             answer.ifPresent(
                 parts -> {
@@ -332,7 +340,10 @@ final class StepRunner {
                       },
                       headers -> {
                         window.setClosingHeaders(headers);
-                        window.getTimer().finishStage("horizon", parts.stream().mapToLong(part -> part.length).sum());
+                        window
+                            .getTimer()
+                            .finishStage(
+                                "horizon", parts.stream().mapToLong(part -> part.length).sum());
                         runRound(window, step);
                       });
                 }));

@@ -6,9 +6,9 @@ import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.protocol.WindowManifest.Part;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
-import io.waveline.coverage.ClosingHeaders;
 import io.waveline.common.Compression;
 import io.waveline.consensus.Lease;
+import io.waveline.coverage.ClosingHeaders;
 import io.waveline.detector.step.RejectedMessages;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.storage.blob.BlobStore;
@@ -203,7 +203,9 @@ final class WindowCommit {
     if (manifest == null && parts != null && storedInput != null) {
       manifest =
           EncodedBlob.of(
-              new WindowManifest(storedInput, parts, batchHashes, stepOutput.rejected(), closingHeaders).encode());
+              new WindowManifest(
+                      storedInput, parts, batchHashes, stepOutput.rejected(), closingHeaders)
+                  .encode());
     }
     recordStorageProgress();
     checkpointUpload.startIfNeeded(

@@ -102,7 +102,8 @@ public final class WindowScheduler {
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
     this.loads = new LoadTracker(services.loop(), root, assignment);
     this.steps =
-        new StepRunner(services, root, assignment, loads, watchdog, horizons, () -> !followsFailedAttempt());
+        new StepRunner(
+            services, root, assignment, loads, watchdog, horizons, () -> !followsFailedAttempt());
     this.gaps =
         new GapPublisher(
             services,
@@ -312,7 +313,13 @@ public final class WindowScheduler {
       openWindowMs = startMs + Windows.LENGTH_MS;
       WindowCommit window =
           new WindowCommit(
-              services, assignment.attempt(), startMs, arrivals.startTimer(startMs, openWindowMs + horizons.getDeliveredPartMs(startMs, horizons.getLatestHorizonMs())));
+              services,
+              assignment.attempt(),
+              startMs,
+              arrivals.startTimer(
+                  startMs,
+                  openWindowMs
+                      + horizons.getDeliveredPartMs(startMs, horizons.getLatestHorizonMs())));
       frozenWindows.add(window);
       if (assignment.stepFailures().getRemedy(startMs) == StepFailures.Remedy.NONE
           && !isSkipped(startMs)) {

@@ -2,10 +2,10 @@ package io.waveline.cluster.pipeline.protocol;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.coverage.ClosingHeaders;
 import io.waveline.detector.step.RejectedMessages;
 import io.waveline.flow.FlowMessage;
 import io.waveline.storage.segment.StoredSegment;
-import io.waveline.coverage.ClosingHeaders;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +23,11 @@ import java.util.TreeMap;
  * @param closingHeaders of messages after the window, whose own windows may be skipped
  */
 public record WindowManifest(
-    StoredSegment checkpoint, List<Part> parts, List<Long> batchHashes, RejectedMessages rejected, ClosingHeaders closingHeaders) {
+    StoredSegment checkpoint,
+    List<Part> parts,
+    List<Long> batchHashes,
+    RejectedMessages rejected,
+    ClosingHeaders closingHeaders) {
   public static final int MAX_BATCH_HASH_COUNT = 1 << 15;
 
   private static final int VERSION = 5;
@@ -119,7 +123,8 @@ public record WindowManifest(
   }
 
   public WindowManifest withoutMessages() {
-    return new WindowManifest(checkpoint, List.of(), List.of(), new RejectedMessages(), ClosingHeaders.NONE);
+    return new WindowManifest(
+        checkpoint, List.of(), List.of(), new RejectedMessages(), ClosingHeaders.NONE);
   }
 
   public byte[] encode() {
@@ -149,8 +154,13 @@ public record WindowManifest(
             : version == BATCH_HASHES_VERSION
                 ? RejectedMessages.readWithoutExemptions(reader)
                 : new RejectedMessages();
-    ClosingHeaders closingHeaders = version == VERSION ? ClosingHeaders.readFrom(reader) : ClosingHeaders.NONE;
+    ClosingHeaders closingHeaders =
+        version == VERSION ? ClosingHeaders.readFrom(reader) : ClosingHeaders.NONE;
     return new WindowManifest(
-        StoredSegment.readFrom(reader), Part.readAll(reader), batchHashes, rejected, closingHeaders);
+        StoredSegment.readFrom(reader),
+        Part.readAll(reader),
+        batchHashes,
+        rejected,
+        closingHeaders);
   }
 }

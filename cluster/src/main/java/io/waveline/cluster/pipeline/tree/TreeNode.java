@@ -5,6 +5,7 @@ import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.AttemptReport.Cause;
 import io.waveline.cluster.pipeline.protocol.AttemptReport.Suspicion;
+import io.waveline.cluster.pipeline.protocol.HeaderRequests;
 import io.waveline.cluster.pipeline.protocol.PipelineChannel;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.cluster.timing.SpeedComparison;
@@ -12,7 +13,6 @@ import io.waveline.cluster.timing.Timing.SpeedProbe;
 import io.waveline.cluster.timing.Timing.SpeedProbes;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
-import io.waveline.cluster.pipeline.protocol.HeaderRequests;
 import io.waveline.detector.step.Localizer;
 import io.waveline.detector.step.Summaries;
 import java.util.HashMap;
@@ -232,10 +232,15 @@ public final class TreeNode {
       case TIMINGS -> onResult.accept(answerTimes.encodeTimings(request.windowStartMs()));
       case CLOSING_HEADERS -> {
         long endMs = request.windowStartMs() + Windows.LENGTH_MS;
-        List<byte[]> batches = owner.listMessages(endMs, endMs + HeaderRequests.decodeHorizonMs(request));
+        List<byte[]> batches =
+            owner.listMessages(endMs, endMs + HeaderRequests.decodeHorizonMs(request));
         services
             .stepExecutor()
-            .offload(attempt, request.windowStartMs(), () -> HeaderRequests.createAnswer(request, batches), onResult);
+            .offload(
+                attempt,
+                request.windowStartMs(),
+                () -> HeaderRequests.createAnswer(request, batches),
+                onResult);
       }
       case LOAD -> onResult.accept(analyses.encodeLoad(request.windowStartMs()));
       case FIND_MESSAGES ->
@@ -258,7 +263,8 @@ public final class TreeNode {
     return gathers.stream()
         .anyMatch(
             gather ->
-                (gather.request.type() == TreeRequest.Type.QUERY || gather.request.type() == TreeRequest.Type.CLOSING_HEADERS)
+                (gather.request.type() == TreeRequest.Type.QUERY
+                        || gather.request.type() == TreeRequest.Type.CLOSING_HEADERS)
                     && gather.pendingIds.stream().anyMatch(childIds::contains));
   }
 

@@ -5,13 +5,13 @@ import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.verify.Verification.Status;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.Compression;
+import io.waveline.coverage.ClosingHeaders;
 import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.runtime.EventLoop;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
-import io.waveline.coverage.ClosingHeaders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -134,7 +134,8 @@ public final class WindowVerifier {
                   context,
                   Compression.decompress(inputs.getCompressedCheckpoint()),
                   Parallelism.NONE)
-              .setHistoryId(historyId).setClosingHeaders(closingHeaders);
+              .setHistoryId(historyId)
+              .setClosingHeaders(closingHeaders);
       WindowWorker worker = new WindowWorker(context, messages);
       while (!localizer.isDone()) {
         localizer.accept(List.of(worker.answer(localizer.getQuery())));
