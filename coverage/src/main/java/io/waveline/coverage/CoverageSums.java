@@ -160,14 +160,16 @@ public final class CoverageSums {
    */
   int computeHorizonMs() {
     double total = (double) Arrays.stream(recordsByPeriod).sum();
+    int typicalPeriod = getTypicalPeriod();
+    // A source whose timer is unknown needs a horizon unless its typical peers need none.
+    boolean areUnknownWaiting =
+        typicalPeriod == ExportTimer.DEFAULT_PERIOD_SECONDS
+            || (typicalPeriod > 1 && waitingRecordsByPeriod[typicalPeriod] > 0);
     for (int seconds = 0; ; seconds += WINDOW_SECONDS) {
       double open = 0;
-      for (int index = 0; index < PERIOD_COUNT; index++) {
-        int period = index == 0 ? getTypicalPeriod() : index;
-        open +=
-            period == 1
-                ? 0
-                : (double) waitingRecordsByPeriod[index] * Math.max(0, period - seconds) / period;
+      for (int index = areUnknownWaiting ? 0 : 2; index < PERIOD_COUNT; index++) {
+        int period = index == 0 ? typicalPeriod : index;
+        open += (double) waitingRecordsByPeriod[index] * Math.max(0, period - seconds) / period;
       }
       if (open <= MAX_OPEN_SHARE * total) {
         return 1000 * seconds;
@@ -180,7 +182,7 @@ public final class CoverageSums {
     long remaining = Arrays.stream(recordsByPeriod).sum() / 2;
     for (int period = 1; period < PERIOD_COUNT; period++) {
       remaining -= recordsByPeriod[period];
-      if (remaining < 0) {
+      if (remaining <= 0 && recordsByPeriod[period] > 0) {
         return period;
       }
     }

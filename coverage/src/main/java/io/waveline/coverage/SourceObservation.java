@@ -2,6 +2,8 @@ package io.waveline.coverage;
 
 import static io.waveline.coverage.StreamTally.WINDOW_SECONDS;
 
+import java.util.Arrays;
+
 /**
  * One {@link Source}'s deliveries and sequence gaps in one window, summed over its streams. Seconds
  * count from the window's start.
@@ -131,17 +133,28 @@ final class SourceObservation {
     hasEdges = true;
   }
 
-  /** Adds a gap between two messages of the window. The seconds at its ends get half a share. */
+  /**
+   * Adds a gap between two messages of the window, so that the volumes of its seconds become as
+   * even as possible. Requires the {@link #recordsBySecond} of its stream.
+   */
   void addInnerGap(int fromSecond, int toSecond, double records) {
     missingRecords += records;
-    gapEndSeconds |= records > 0 ? 1 << toSecond : 0;
-    for (int second = fromSecond; second <= toSecond; second++) {
-      gapRecords[second] +=
-          fromSecond == toSecond
-              ? records
-              : records
-                  / (toSecond - fromSecond)
-                  / (second == fromSecond || second == toSecond ? 2 : 1);
+    if (records <= 0) {
+      return;
+    }
+    gapEndSeconds |= 1 << toSecond;
+    // The level is the least mean of any set of seconds that takes all of the records.
+    double[] volumes = new double[Math.max(0, toSecond - fromSecond) + 1];
+    Arrays.setAll(volumes, index -> getEmittedRecords(fromSecond + index));
+    Arrays.sort(volumes);
+    double sum = records;
+    double level = Double.POSITIVE_INFINITY;
+    for (int index = 0; index < volumes.length; index++) {
+      sum += volumes[index];
+      level = Math.min(level, sum / (index + 1));
+    }
+    for (int index = 0; index < volumes.length; index++) {
+      gapRecords[fromSecond + index] += Math.max(0, level - getEmittedRecords(fromSecond + index));
     }
   }
 

@@ -150,6 +150,7 @@ final class StreamModel {
       // The source is new, but its stream may have had messages without records.
       observation.leading.fromSecond = unitsPerSecond > 0 ? lastSecond : -1;
     }
+    observation.addTally(tally);
     double earlierRecords = observation.missingRecords + observation.leading.records;
     double earlierLastRecords = observation.gapRecords[WINDOW_SECONDS - 1];
     boolean isContinued =
@@ -175,7 +176,6 @@ final class StreamModel {
               recordsPerUnit);
       recordWindowCount = Math.min(ESTABLISHED_WINDOW_COUNT, recordWindowCount + 1);
     }
-    observation.addTally(tally);
     observation.hasConstantSequence |= rule == SequenceRule.CONSTANT;
     observation.hasIrregularSequence |= isIrregular;
     // Where numbers count records, undecoded ones also leave a gap.

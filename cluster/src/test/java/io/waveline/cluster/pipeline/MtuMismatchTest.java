@@ -41,7 +41,9 @@ class MtuMismatchTest {
           .simulation
           .getNetwork()
           .limitFrameSize(PipelineCluster.getHost(cluster.getLeaderId()), 2_200);
-      IntStream.range(0, TestFabric.RACK_COUNT).forEach(rack -> sender.addMessage(rack, 1, 20));
+      long exportTimeMs = PipelineCluster.getWindowStartMs(2) - 1_000;
+      IntStream.range(0, TestFabric.RACK_COUNT)
+          .forEach(rack -> sender.addMessage(TestFabric.createMessage(rack, 4, exportTimeMs, 20)));
       sender.advanceWatermark(2);
       cluster.waitUntil(sender::isResolved);
 

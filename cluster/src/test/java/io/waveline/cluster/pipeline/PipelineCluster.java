@@ -11,10 +11,13 @@ import io.waveline.common.Windows;
 import io.waveline.consensus.ControlConfig;
 import io.waveline.consensus.ControlLog;
 import io.waveline.consensus.Member;
+import io.waveline.coverage.ClosingHeaders;
 import io.waveline.detector.offline.WindowAnalyzer;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.flow.FlowMessage;
 import io.waveline.protocol.sender.MessageBatch;
 import io.waveline.runtime.Disk;
 import io.waveline.runtime.Endpoint;
@@ -315,6 +318,15 @@ final class PipelineCluster {
     byte[] checkpoint = {};
     for (int window = 0; window < windowCount; window++) {
       long startMs = getWindowStartMs(window);
+      long laterMs = getWindowStartMs(windowCount) - getWindowStartMs(window + 1);
+      ClosingHeaders.Collector headers =
+          new ClosingHeaders.Collector(
+              startMs, (int) Math.min(laterMs, InProcessStep.readHorizonMs(checkpoint)));
+      senders.stream()
+          .flatMap(sender -> sender.ackedBatches.stream())
+          .filter(
+              batch -> batch.windowStartMs() > startMs && batch.windowStartMs() <= startMs + 15_000)
+          .forEach(batch -> FlowMessage.forEach(batch.messages(), headers::addMessage));
       WindowResult expected =
           WindowAnalyzer.analyze(
               WindowContext.create(
@@ -328,7 +340,8 @@ final class PipelineCluster {
                   .flatMap(sender -> sender.ackedBatches.stream())
                   .filter(batch -> batch.windowStartMs() == startMs)
                   .map(MessageBatch::messages)
-                  .toList());
+                  .toList(),
+              headers.build());
       checkpoint = expected.checkpoint();
       assertThat(getAnalyzer(id).getState().getRecentWindow(startMs).line().digest())
           .as("digest of window %d", window)

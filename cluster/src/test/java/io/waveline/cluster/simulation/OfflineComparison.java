@@ -1,9 +1,14 @@
 package io.waveline.cluster.simulation;
 
+import io.waveline.cluster.Analyzer;
+import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.simulation.Workload.Message;
 import io.waveline.cluster.state.ClusterState;
+import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.ContentHash;
+import io.waveline.coverage.ClosingHeaders;
 import io.waveline.detector.offline.WindowAnalyzer;
+import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
@@ -80,7 +85,10 @@ final class OfflineComparison {
                       WindowMaintenance.selectPeriods(
                           cluster.maintenance.listPeriods(), published.startMs(), settings)),
               checkpoint,
-              counted.stream().map(Message::bytes).toList());
+              counted.stream().map(Message::bytes).toList(),
+              InProcessStep.readHorizonMs(checkpoint) == 0
+                  ? ClosingHeaders.NONE
+                  : fetchClosingHeaders(cluster, published));
       WindowLine expected = result.verdict().window();
       if (published.failure() != null) {
         expected = expected.withFailure(published.failure());
@@ -124,6 +132,26 @@ final class OfflineComparison {
         publishedAdvisories,
         advisories);
     return comparedCount;
+  }
+
+  /** They are inputs of the window, even if their own messages were never acknowledged. */
+  private static ClosingHeaders fetchClosingHeaders(SimulatedCluster cluster, WindowLine window) {
+    Analyzer analyzer = cluster.analyzers.getFirst().getAnalyzer();
+    CommittedWindow commit = analyzer.getState().getRecentWindow(window.startMs());
+    if (commit == null || analyzer.getState().isInGap(window.startMs())) {
+      return ClosingHeaders.NONE;
+    }
+    List<ClosingHeaders> answers = new ArrayList<>();
+    analyzer
+        .getBlobs()
+        .fetch(
+            commit.manifestHash(),
+            manifest -> answers.add(WindowManifest.decode(manifest).closingHeaders()),
+            _ -> answers.add(ClosingHeaders.NONE));
+    while (answers.isEmpty()) {
+      cluster.simulation.runFor(10);
+    }
+    return answers.getFirst();
   }
 
   /** Drains are no input of a verdict, but withdraw an alarm's advice that its link is safe. */

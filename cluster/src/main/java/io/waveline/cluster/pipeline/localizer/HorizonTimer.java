@@ -1,6 +1,7 @@
 package io.waveline.cluster.pipeline.localizer;
 
 import io.waveline.cluster.state.ClusterState;
+import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.Windows;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,9 @@ final class HorizonTimer {
   /** Keeps the timeouts below a seventh of the time. */
   private static final long SUSPENSION_MS = 120_000;
 
+  /** Each attempt restarts the timeout, so only this many wait for one window. */
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private final ClusterState state;
   private final SenderTracker senders;
 
@@ -38,7 +42,11 @@ final class HorizonTimer {
   /** Earlier windows do not wait. */
   private long suspendedUntilMs = Long.MIN_VALUE;
 
-  HorizonTimer(ClusterState state, SenderTracker senders) {
+  HorizonTimer(ClusterState state, SenderTracker senders, long attempt) {
+    CommittedWindow last = state.getLastWindow();
+    if (last != null && attempt - last.attempt() > MAX_ATTEMPT_COUNT) {
+      suspendedUntilMs = state.getNextAnalyzedWindowMs() + Windows.LENGTH_MS;
+    }
     this.state = state;
     this.senders = senders;
   }

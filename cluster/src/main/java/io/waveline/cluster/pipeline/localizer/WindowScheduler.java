@@ -97,7 +97,7 @@ public final class WindowScheduler {
             createDiscoveryTimer(DiscoveryTimer.Scope.DECLARED_SENDERS),
             state.getDeclaredSenders().getNames());
     this.arrivals = new InputArrivals(services, assignment.attempt());
-    this.horizons = new HorizonTimer(state, senders);
+    this.horizons = new HorizonTimer(state, senders, assignment.attempt());
     this.drains = new DrainTimer(services);
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
     this.loads = new LoadTracker(services.loop(), root, assignment);

@@ -1,0 +1,141 @@
+package io.waveline.cluster.pipeline;
+
+import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
+import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.cluster.pipeline.verify.Verification;
+import io.waveline.protocol.Frame.Outcome;
+import io.waveline.window.verdict.WindowLine.Status;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Racks send a flush of three messages at each tick of their timers. From {@link #LOSSY_WINDOW} on,
+ * every third rack loses the last two, which only the number of its next flush shows.
+ */
+class HorizonTest {
+  private static final int WINDOW_COUNT = 14;
+  private static final int LOSSY_WINDOW = 8;
+  private static final int FULL_SIZE = 4;
+  private static final int FLUSH_SIZE = 2 * FULL_SIZE + 2;
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 5", "3, 5", "5, 5", "7, 10", "10, 10"})
+  void publishesAWindowAsSoonAsItsHorizonIsDelivered(int timerSeconds, int horizonSeconds) {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender sender = cluster.startSender();
+
+    sendInRealTime(cluster, sender, timerSeconds, 0, 35 + horizonSeconds - 1);
+    assertThat(sender.sender.getCommittedMs()).isEqualTo(getWindowStartMs(6));
+    sendInRealTime(cluster, sender, timerSeconds, 35 + horizonSeconds - 1, 35 + horizonSeconds);
+
+    assertThat(sender.sender.getCommittedMs()).isEqualTo(getWindowStartMs(7));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10})
+  void hasTheOfflineDigestsDespiteFailovers(int timerSeconds) {
+    PipelineCluster cluster = new PipelineCluster(5);
+    TestSender sender = cluster.startSender();
+
+    sendInRealTime(cluster, sender, timerSeconds, 0, 46);
+    cluster.getMachine(cluster.getLocalizerId()).kill();
+    sendInRealTime(cluster, sender, timerSeconds, 46, 62);
+    cluster.getMachine(cluster.findPlainOwnerId()).kill();
+    sendInRealTime(cluster, sender, timerSeconds, 62, 5 * WINDOW_COUNT);
+
+    assertLossIsMeasured(cluster, sender);
+  }
+
+  /** An owner with the smaller memory accepts only a few windows ahead. */
+  @ParameterizedTest
+  @ValueSource(ints = {64 << 20, 300_000})
+  void hasTheOfflineDigestsInABacklog(int maxBufferedBytes) {
+    PipelineCluster cluster = new PipelineCluster(1, maxBufferedBytes, PipelineCluster.RETENTION);
+    TestSender sender = cluster.startSender();
+    long startMs = cluster.simulation.getNowMs();
+
+    IntStream.range(0, 5 * WINDOW_COUNT).forEach(second -> sendSecond(sender, 10, second));
+
+    assertLossIsMeasured(cluster, sender);
+    assertThat(cluster.simulation.getNowMs() - startMs).isLessThan(15_000);
+  }
+
+  @Test
+  void waitsOnlyOnceIfTheOwnerHasNoMemoryForTheHorizon() {
+    PipelineCluster cluster = new PipelineCluster(1, 40_000, PipelineCluster.RETENTION);
+    TestSender sender = cluster.startSender();
+    long startMs = cluster.simulation.getNowMs();
+
+    IntStream.range(0, 5 * WINDOW_COUNT).forEach(second -> sendSecond(sender, 10, second));
+    cluster.waitUntil(sender::isResolved);
+
+    assertThat(cluster.simulation.getNowMs() - startMs).isBetween(16_000L, 31_000L);
+    assertThat(sender.getOutcomeCounts()).containsOnlyKeys(Outcome.ACKED);
+    assertThat(cluster.getWindowLine(LOSSY_WINDOW + 2).status()).isEqualTo(Status.INCOMPLETE);
+    assertWindowsAreVerified(cluster);
+  }
+
+  @Test
+  void waitsForADeadSenderOnlyDuringItsGracePeriod() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender sender = cluster.startSender();
+    cluster.startSender("dead", 0, 0).advanceWatermark(LOSSY_WINDOW + 1);
+
+    sendInRealTime(cluster, sender, 5, 0, 5 * LOSSY_WINDOW + 5);
+    cluster.simulation.getMachine("dead").kill();
+    sendInRealTime(cluster, sender, 5, 5 * LOSSY_WINDOW + 5, 5 * LOSSY_WINDOW + 17);
+
+    assertThat(sender.sender.getCommittedMs()).isGreaterThan(getWindowStartMs(LOSSY_WINDOW));
+    sendInRealTime(cluster, sender, 5, 5 * LOSSY_WINDOW + 17, 5 * WINDOW_COUNT);
+    assertLossIsMeasured(cluster, sender);
+  }
+
+  private static void assertLossIsMeasured(PipelineCluster cluster, TestSender sender) {
+    sender.sender.finish(() -> {});
+    cluster.waitUntil(sender::isResolved);
+
+    assertThat(sender.getOutcomeCounts()).containsOnlyKeys(Outcome.ACKED);
+    cluster.assertOfflineDigests(cluster.listRunningIds().getFirst(), WINDOW_COUNT);
+    assertThat(IntStream.rangeClosed(1, LOSSY_WINDOW).mapToObj(cluster::getWindowLine))
+        .allMatch(
+            line ->
+                (line.status() == Status.COMPLETE)
+                    == (line.startMs() < getWindowStartMs(LOSSY_WINDOW)));
+    assertWindowsAreVerified(cluster);
+  }
+
+  private static void assertWindowsAreVerified(PipelineCluster cluster) {
+    for (int window = LOSSY_WINDOW; window < WINDOW_COUNT; window++) {
+      assertThat(cluster.verifyWindow(cluster.listRunningIds().getFirst(), window).status())
+          .as("verification of window %d", window)
+          .isEqualTo(Verification.Status.MATCH);
+    }
+  }
+
+  private static void sendInRealTime(
+      PipelineCluster cluster, TestSender sender, int timerSeconds, int fromSecond, int toSecond) {
+    for (int second = fromSecond; second < toSecond; second++) {
+      sendSecond(sender, timerSeconds, second);
+      cluster.simulation.runFor(1_000);
+    }
+  }
+
+  private static void sendSecond(TestSender sender, int timerSeconds, int second) {
+    long timeMs = getWindowStartMs(0) + 1_000L * second;
+    for (int rack = second % timerSeconds; rack < RACK_COUNT; rack += timerSeconds) {
+      boolean isLossy = rack % 3 == 0 && second >= 5 * LOSSY_WINDOW;
+      for (int offset = 0; offset < (isLossy ? FULL_SIZE : FLUSH_SIZE); offset += FULL_SIZE) {
+        long sequence = (long) FLUSH_SIZE * (second / timerSeconds) + offset;
+        sender.addMessage(
+            TestFabric.createMessage(
+                rack, sequence, timeMs, Math.min(FULL_SIZE, FLUSH_SIZE - offset)));
+      }
+    }
+    sender.sender.advanceWatermark(timeMs + 1_000);
+  }
+}
