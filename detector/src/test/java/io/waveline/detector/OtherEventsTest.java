@@ -92,7 +92,7 @@ class OtherEventsTest {
     runCongestedUplink(
         6,
         slowFlows(flow -> flow.destination / HOSTS_PER_RACK == RACK && flow.sendsDataOver(UPLINK)));
-    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+    fabric.assertOnlyConfirmed(UPLINK);
   }
 
   @Test

@@ -83,8 +83,10 @@ final class RedundantCablesTest {
   }
 
   @Test
-  void namesACableThatBlocksSomeFlowsInBothDirections() {
-    assertThat(runPartialBlackhole(2, 10).listAlarmChanges()).containsExactly("h7-1 raised");
+  void confirmsACableThatBlocksSomeFlowsInBothDirections() {
+    RedundantFabric fabric = runPartialBlackhole(2, 10);
+    assertThat(TestFabric.listConfirmedLinks(fabric.verdicts)).containsExactly("h7-1");
+    assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
   /** The faulty cable's outbound records are the survivors, and the sibling's lose their ACKs. */

@@ -1,5 +1,6 @@
 package io.waveline.detector;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
@@ -51,8 +52,12 @@ class SampledLossTest {
     fabric.rackExport = this::exportSamples;
   }
 
-  @Test
-  void heavyLossBetweenSwitchesIsNamedAndAlarmedAndRecovers() {
+  @ParameterizedTest
+  @EnumSource(
+      value = EcmpHash.class,
+      names = {"MURMUR3", "OPAQUE"})
+  void lossBetweenSwitchesIsNamedAndAlarmedAndRecovers(EcmpHash hash) {
+    fabric.statedHash = hash;
     runWindows(12, _ -> false);
     runWindows(2, SampledLossTest::leavesByUplink);
     assertThat(listAdvisories()).containsExactly("SUSPECTED_FAULT [" + UPLINK + "]");
@@ -62,22 +67,6 @@ class SampledLossTest {
     runWindows(24, _ -> false);
     assertThat(fabric.listAlarmChanges())
         .containsExactly(UPLINK + " raised", UPLINK + " RECOVERED");
-  }
-
-  /**
-   * The hash spreads the loss over the possible links, so its rate may be one that bursts cause.
-   */
-  @Test
-  void lossBehindAnOpaqueHashIsConfirmedAndRecovers() {
-    fabric.statedHash = EcmpHash.OPAQUE;
-    runWindows(12, _ -> false);
-    runWindows(5, SampledLossTest::leavesByUplink);
-    fabric.assertOnlyConfirmed(UPLINK);
-    runWindows(15, SampledLossTest::leavesByUplink);
-    runWindows(24, _ -> false);
-    fabric.assertOnlyConfirmed(UPLINK);
-    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
-        .endsWith("SUSPECTED_FAULT [" + UPLINK + "] RECOVERED");
   }
 
   @Test

@@ -79,6 +79,15 @@ class SuspectedFaultTest {
   }
 
   @Test
+  void raisesTheAdvisoryAgainOnceItIsConfirmed() {
+    fabric.runWindows(24, flow -> flow.isStalled = flow.hasHost(20)).assertOnlyConfirmed("host20");
+
+    String advisory = "SUSPECTED_FAULT [host20]";
+    assertThat(listAdvisoryChanges(fabric.runWindows(24, HEALTHY)))
+        .containsExactly(advisory + " raised", advisory + " CONFIRMED", advisory + " raised", advisory + " RECOVERED");
+  }
+
+  @Test
   void endsAsDrained() {
     fabric.runWindows(6, UPWARD_DELAY).drainUplink(RACK, 1);
 

@@ -37,7 +37,7 @@ record ControlMeasurement(Candidate candidate, Watchlist watchlist, Observation 
           source == Source.SAMPLED_CABLES
               || (source == Source.MISSING_TRAFFIC
                   && topology.isRedundantLink(candidate.getLink()));
-      return new End(name, ControlGroup.EMPTY, ControlGroup.EMPTY, rulesOutHost || isCompared, 0);
+      return new End(name, ControlGroup.EMPTY, ControlGroup.EMPTY, /* hasSuspectedPeer= */ false, rulesOutHost || isCompared, 0);
     }
     return new End(
         name,
@@ -45,25 +45,29 @@ record ControlMeasurement(Candidate candidate, Watchlist watchlist, Observation 
             ? describeVote(SlowTiers.countVotes(candidate, end, true, topology))
             : countMeasuredPeers(end),
         describeVote(SlowTiers.countVotes(candidate, end, false, topology)),
-        candidate.getLocation().cables.hasHealthySiblingAt(device, topology),
+        listPeers(end).stream().map(watchlist::findCandidate).anyMatch(peer -> peer != null && peer.isCause()),
+candidate.getLocation().cables.hasHealthySiblingAt(device, topology),
         end == 0 ? candidate.getEpisode().getForwardingEvidence() : 0);
   }
 
-  /** Counts the links to the same tier on which the switches' own counts show a fault too. */
+  /** Counts the peers on which the switches' own counts show a fault too. */
   private ControlGroup countMeasuredPeers(int end) {
+    List<Integer> peers = listPeers(end);
+    return new ControlGroup(peers.size(), (int) peers.stream().filter(this::hasMeasuredFault).count(), 0, false);
+  }
+
+  /** Returns the other links without an alarm from the switch at {@code end} to the same tier. */
+  private List<Integer> listPeers(int end) {
     Topology topology = observation.getTopology();
     int link = candidate.getLink();
     int tier = topology.getTier(Siblings.getEndDevice(topology, link, 1 - end));
-    List<Integer> peers =
-        topology
+    return topology
             .listEgressLinks(Siblings.getEndDevice(topology, link, end))
-            .filter(egressLink -> topology.getTier(topology.getTargetDevice(egressLink)) == tier)
             .limit(MAX_PORT_COUNT)
+            .filter(egressLink -> topology.getTier(topology.getTargetDevice(egressLink)) == tier)
             .mapToObj(egressLink -> egressLink >> 1)
             .filter(peer -> peer != link && !watchlist.hasOpenAlarm(peer))
             .toList();
-    return new ControlGroup(
-        peers.size(), (int) peers.stream().filter(this::hasMeasuredFault).count(), 0, false);
   }
 
   private boolean hasMeasuredFault(int link) {

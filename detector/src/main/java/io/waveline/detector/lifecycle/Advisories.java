@@ -82,7 +82,7 @@ public final class Advisories {
   }
 
   /** Returns the links that the open advisories name. */
-  BitSet findNamedLinks(Topology topology) {
+  public BitSet findNamedLinks(Topology topology) {
     BitSet links = new BitSet();
     entries.stream()
         .filter(advisory -> advisory.isOpen)

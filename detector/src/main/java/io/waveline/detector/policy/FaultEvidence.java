@@ -108,6 +108,7 @@ public record FaultEvidence(
    * The other links of one of the link's two devices.
    *
    * @param peerLinks those to the same tier as the link
+   * @param hasSuspectedPeer whether one of those has slow flows of its own, of whatever kind
    * @param hasHealthyCable whether another cable of the same bundle or host ends at the device, and
    *     is far less impaired than the link
    * @param localEvidence that the switch forwards the flows between its downlinks, if the link is
@@ -116,7 +117,7 @@ public record FaultEvidence(
   public record End(
       String device,
       ControlGroup peerLinks,
-      ControlGroup otherLinks,
+      ControlGroup otherLinks, boolean hasSuspectedPeer,
       boolean hasHealthyCable,
       double localEvidence) {}
 

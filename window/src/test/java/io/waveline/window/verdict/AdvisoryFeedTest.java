@@ -42,6 +42,18 @@ class AdvisoryFeedTest {
   }
 
   @Test
+  void raisesAConfirmedAdvisoryUnderANewId() {
+    AdvisoryChange confirmation = AdvisoryChange.supersede(RAISE.links(), LINK_SET, AdvisoryReason.CONFIRMED, EVIDENCE);
+
+    assertThat(new AdvisoryFeed().apply(WINDOW, List.of(RAISE, confirmation, RAISE.withConfirmation(true))))
+        .map(Json.MAPPER::writeValueAsString)
+        .satisfiesExactly(
+            line -> assertThat(line).doesNotContain("confirmed"),
+            line -> assertThat(line).contains("\"id\":\"A1\"", "\"reason\":\"confirmed\""),
+            line -> assertThat(line).contains("\"id\":\"A2\"", "\"confirmed\":true"));
+  }
+
+  @Test
   void keepsOneAdvisoryOpenPerCauseAndLinkSetAfterRestore() {
     AdvisoryFeed feed = new AdvisoryFeed();
     feed.apply(WINDOW, List.of(RAISE));
