@@ -73,6 +73,19 @@ class DetectorTest {
     assertThat(fabric.listConfirmedLinks()).containsExactly("host13");
   }
 
+  /** A confirmed fault is no control, so it does not make the rack switch a suspect. */
+  @Test
+  void confirmsSuccessiveFaultsOnTheHostLinksOfOneRack() {
+    warmUp();
+    Consumer<Flow> faults = HEALTHY;
+    for (int host = 18; host < 22; host++) {
+      faults = faults.andThen(slowLink("host" + host));
+      fabric.runWindows(8, faults);
+    }
+    assertThat(fabric.listConfirmedLinks()).containsExactly("host18", "host19", "host20", "host21");
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+  }
+
   @Test
   void reportsAnIncastAsCongestion() {
     warmUp();

@@ -84,7 +84,11 @@ class SuspectedFaultTest {
 
     String advisory = "SUSPECTED_FAULT [host20]";
     assertThat(listAdvisoryChanges(fabric.runWindows(24, HEALTHY)))
-        .containsExactly(advisory + " raised", advisory + " CONFIRMED", advisory + " raised", advisory + " RECOVERED");
+        .containsExactly(
+            advisory + " raised",
+            advisory + " CONFIRMED",
+            advisory + " raised",
+            advisory + " RECOVERED");
   }
 
   @Test

@@ -155,6 +155,11 @@ public final class Candidate implements CandidateView {
     return causeHistory;
   }
 
+  /** Returns whether the link has an alarm, or a fault that is shown to be confined to it. */
+  public boolean hasOwnFault() {
+    return hasAlarm() || episode.policyState.isConfined();
+  }
+
   public Episode getEpisode() {
     return episode;
   }

@@ -86,7 +86,7 @@ public final class Siblings {
   private final Observation observation;
   private final Topology topology;
   private final BitSet failingSwitches = new BitSet();
-  private final BitSet alarmedLinks = new BitSet();
+  private final BitSet faultyLinks = new BitSet();
 
   /** The candidates whose siblings are tested in this window. */
   private final BitSet admittedLinks = new BitSet();
@@ -142,7 +142,7 @@ public final class Siblings {
     for (WindowEvidence evidence : evidences) {
       evidenceByLink.put(evidence.link, evidence);
       candidateLinks.set(evidence.link);
-      alarmedLinks.set(evidence.link, evidence.candidate.hasAlarm());
+      faultyLinks.set(evidence.link, watchlist.getCandidate(evidence.link).hasOwnFault());
     }
     List<WindowEvidence> causes =
         evidences.stream()
@@ -292,7 +292,7 @@ public final class Siblings {
 
   /** Returns whether {@code sibling} takes part in the tests of {@code link}. */
   private boolean isCompared(int link, int sibling) {
-    return sibling != link && !alarmedLinks.get(sibling);
+    return sibling != link && !faultyLinks.get(sibling);
   }
 
   /** Returns the end of {@code sibling} at a failing switch that {@code link} does not have. */
@@ -562,7 +562,7 @@ public final class Siblings {
         new SwitchCounts(new IntOpenHashSet(), new double[Cells.COUNT], new double[Cells.COUNT]);
     for (int directedLink : directedLinks) {
       int link = directedLink >> 1;
-      if (alarmedLinks.get(link)) {
+      if (faultyLinks.get(link)) {
         continue;
       }
       sums.links.add(link);

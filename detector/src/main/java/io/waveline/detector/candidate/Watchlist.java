@@ -70,6 +70,9 @@ public final class Watchlist implements WatchedLinks {
 
   private static final double EXCLUSION_RATIO = 2.5;
 
+  /** A fault without an alarm stays an established cause through this many quiet windows. */
+  private static final int MAX_MASKED_QUIET_WINDOWS = 3;
+
   private final TreeMap<Integer, Candidate> candidates = new TreeMap<>();
 
   private final RemovedAlarms removedAlarms = new RemovedAlarms();
@@ -96,7 +99,7 @@ public final class Watchlist implements WatchedLinks {
   /** The end of the latest window without records, such as one that was skipped in an overload. */
   public long lastEmptyWindowEndMs;
 
-  /** Returns the links whose alarm or congestion accounts for the slow flows that cross them. */
+  /** Returns the links whose fault or congestion accounts for the slow flows that cross them. */
   public BitSet findEstablishedCauses() {
     BitSet links = new BitSet();
     for (Candidate candidate : candidates.values()) {
@@ -106,7 +109,9 @@ public final class Watchlist implements WatchedLinks {
       if (!candidate.getLocation().isOpaque()
           && (alarm != null
               ? !alarm.isRecovering()
-              : candidate.isCongested() && candidate.isCause())) {
+              : (candidate.isCongested() && candidate.isCause())
+                  || (candidate.hasOwnFault()
+                      && candidate.countQuietWindows() <= MAX_MASKED_QUIET_WINDOWS))) {
         links.set(candidate.getLink());
       }
     }

@@ -37,7 +37,13 @@ record ControlMeasurement(Candidate candidate, Watchlist watchlist, Observation 
           source == Source.SAMPLED_CABLES
               || (source == Source.MISSING_TRAFFIC
                   && topology.isRedundantLink(candidate.getLink()));
-      return new End(name, ControlGroup.EMPTY, ControlGroup.EMPTY, /* hasSuspectedPeer= */ false, rulesOutHost || isCompared, 0);
+      return new End(
+          name,
+          ControlGroup.EMPTY,
+          ControlGroup.EMPTY,
+          /* hasSuspectedPeer= */ false,
+          rulesOutHost || isCompared,
+          0);
     }
     return new End(
         name,
@@ -45,29 +51,39 @@ record ControlMeasurement(Candidate candidate, Watchlist watchlist, Observation 
             ? describeVote(SlowTiers.countVotes(candidate, end, true, topology))
             : countMeasuredPeers(end),
         describeVote(SlowTiers.countVotes(candidate, end, false, topology)),
-        listPeers(end).stream().map(watchlist::findCandidate).anyMatch(peer -> peer != null && peer.isCause()),
-candidate.getLocation().cables.hasHealthySiblingAt(device, topology),
+        listPeers(end).stream()
+            .anyMatch(
+                peer -> watchlist.containsLink(peer) && watchlist.getCandidate(peer).isCause()),
+        candidate.getLocation().cables.hasHealthySiblingAt(device, topology),
         end == 0 ? candidate.getEpisode().getForwardingEvidence() : 0);
   }
 
   /** Counts the peers on which the switches' own counts show a fault too. */
   private ControlGroup countMeasuredPeers(int end) {
     List<Integer> peers = listPeers(end);
-    return new ControlGroup(peers.size(), (int) peers.stream().filter(this::hasMeasuredFault).count(), 0, false);
+    return new ControlGroup(
+        peers.size(), (int) peers.stream().filter(this::hasMeasuredFault).count(), 0, false);
   }
 
-  /** Returns the other links without an alarm from the switch at {@code end} to the same tier. */
+  /**
+   * Returns the other links without a fault of their own from the switch at {@code end} to the same
+   * tier.
+   */
   private List<Integer> listPeers(int end) {
     Topology topology = observation.getTopology();
     int link = candidate.getLink();
     int tier = topology.getTier(Siblings.getEndDevice(topology, link, 1 - end));
     return topology
-            .listEgressLinks(Siblings.getEndDevice(topology, link, end))
-            .limit(MAX_PORT_COUNT)
-            .filter(egressLink -> topology.getTier(topology.getTargetDevice(egressLink)) == tier)
-            .mapToObj(egressLink -> egressLink >> 1)
-            .filter(peer -> peer != link && !watchlist.hasOpenAlarm(peer))
-            .toList();
+        .listEgressLinks(Siblings.getEndDevice(topology, link, end))
+        .limit(MAX_PORT_COUNT)
+        .filter(egressLink -> topology.getTier(topology.getTargetDevice(egressLink)) == tier)
+        .mapToObj(egressLink -> egressLink >> 1)
+        .filter(
+            peer ->
+                peer != link
+                    && !(watchlist.containsLink(peer)
+                        && watchlist.getCandidate(peer).hasOwnFault()))
+        .toList();
   }
 
   private boolean hasMeasuredFault(int link) {

@@ -54,7 +54,8 @@ final class Contrast {
       return describeGroup(Status.FAILED, peers, end);
     }
     // An impaired peer shares its flows with the links to the other tier, and so accounts for them.
-    if (peers.impairedCount() == 0 && !end.hasSuspectedPeer()
+    if (peers.impairedCount() == 0
+        && !end.hasSuspectedPeer()
         && others.impairedCount() > MAX_IMPAIRED_COUNT
         && others.evidence() < 0) {
       return describeGroup(Status.FAILED, others, end);

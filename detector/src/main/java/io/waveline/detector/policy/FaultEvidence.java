@@ -117,12 +117,14 @@ public record FaultEvidence(
   public record End(
       String device,
       ControlGroup peerLinks,
-      ControlGroup otherLinks, boolean hasSuspectedPeer,
+      ControlGroup otherLinks,
+      boolean hasSuspectedPeer,
       boolean hasHealthyCable,
       double localEvidence) {}
 
   /**
-   * Links without an alarm, judged by their flows that do not cross the suspect.
+   * Links without an established fault of their own, judged by their flows that do not cross the
+   * suspect.
    *
    * @param evidence that most of them are healthy rather than half as impaired as the suspect
    * @param hasHealthyMinority whether those that are certainly healthy outweigh the impaired ones

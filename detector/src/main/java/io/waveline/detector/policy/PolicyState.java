@@ -9,21 +9,28 @@ import io.waveline.common.BinaryWriter;
  *
  * @param firstMs the time by which the earliest flows had shown the fault, or 0
  * @param latestMs the latest time from which on the flows showed it again, or 0
+ * @param isConfined whether the latest win found the impairment confined to the link, which is then
+ *     no control of other links
  */
-public record PolicyState(long firstMs, long latestMs) {
+public record PolicyState(long firstMs, long latestMs, boolean isConfined) {
   public static final PolicyState INITIAL = new PolicyState(0, 0);
 
   private static final int FIRST_VERSION_WITH_SPAN = 13;
 
+  public PolicyState(long firstMs, long latestMs) {
+    this(firstMs, latestMs, false);
+  }
+
   public void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(firstMs).writeVarLong(latestMs);
+    writer.writeVarLong(firstMs).writeVarLong(latestMs).writeBoolean(isConfined);
   }
 
   /** {@code version} is that of the watchlist's section. */
   public static PolicyState readFrom(BinaryReader reader, int version) {
-    PolicyState state = new PolicyState(reader.readVarLong(), reader.readVarLong());
+    long firstMs = reader.readVarLong();
+    long latestMs = reader.readVarLong();
     if (version >= FIRST_VERSION_WITH_SPAN) {
-      return state;
+      return new PolicyState(firstMs, latestMs, reader.readBoolean());
     }
     // Earlier versions have the times and two counts of wins, which show no fresh flows.
     reader.readVarInt();

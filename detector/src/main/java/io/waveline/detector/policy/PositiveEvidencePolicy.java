@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Raises an alarm if the fault passes all {@code criteria} in one window, and confirms its advisory
@@ -24,13 +25,13 @@ public record PositiveEvidencePolicy(Set<Criterion> criteria) implements AlarmPo
   @Override
   public Decision decide(FaultEvidence evidence, PolicyState previous) {
     Signature signature = Signature.classifyEvidence(evidence);
-    PolicyState state = Persistence.extendSpan(previous, evidence);
+    PolicyState span = Persistence.extendSpan(previous, evidence);
     if (isShownByPort(evidence)) {
       return new Decision(
           evidence.canAlarm() ? Level.ALARM : Level.SUSPECTED,
           signature,
           "the port's own counters show the fault",
-          state);
+          span);
     }
     Map<Criterion, Outcome> outcomes = new EnumMap<>(Criterion.class);
     for (Criterion criterion : criteria) {
@@ -40,9 +41,15 @@ public record PositiveEvidencePolicy(Set<Criterion> criteria) implements AlarmPo
             case CONTRAST -> Contrast.testEvidence(evidence);
             case BLINDNESS -> Blindness.testEvidence(evidence);
             case NO_QUEUE -> NoQueue.testEvidence(evidence);
-            case PERSISTENCE -> Persistence.testSpan(state, evidence);
+            case PERSISTENCE -> Persistence.testSpan(span, evidence);
           });
     }
+    boolean isConfined =
+        evidence.canAlarm()
+            && Stream.of(Criterion.CONTRAST, Criterion.BLINDNESS)
+                .map(outcomes::get)
+                .allMatch(outcome -> outcome == null || outcome.status() != Status.FAILED);
+    PolicyState state = new PolicyState(span.firstMs(), span.latestMs(), isConfined);
     String failed = describeOutcomes(outcomes, status -> status == Status.FAILED);
     String ambiguous = describeOutcomes(outcomes, status -> status == Status.AMBIGUOUS);
     String passed = describeOutcomes(outcomes, status -> status == Status.PASSED);

@@ -26,7 +26,8 @@ class BlindnessTest {
   @ParameterizedTest
   @CsvSource({"1", "2", "12", "300"})
   void passesAFaultThatIgnoresTheAttribute(int stratumCount) {
-    assertThat(countPasses(stratumCount, _ -> true)).isGreaterThanOrEqualTo(TRIAL_COUNT * 97L / 100);
+    assertThat(countPasses(stratumCount, _ -> true))
+        .isGreaterThanOrEqualTo(TRIAL_COUNT * 97L / 100);
   }
 
   @ParameterizedTest
@@ -38,7 +39,10 @@ class BlindnessTest {
   @Test
   void failsWithoutFlowsOrWithoutAMechanismOfALink() {
     assertThat(testStrata(List.of())).isEqualTo(Status.FAILED);
-    assertThat(Blindness.testEvidence(EvidenceBuilder.buildEvidence(link -> link.symptom = Symptom.UNKNOWN)).status())
+    assertThat(
+            Blindness.testEvidence(
+                    EvidenceBuilder.buildEvidence(link -> link.symptom = Symptom.UNKNOWN))
+                .status())
         .isEqualTo(Status.FAILED);
   }
 
@@ -49,13 +53,18 @@ class BlindnessTest {
   }
 
   private static Status testStrata(List<Stratum> strata) {
-    return Blindness.testEvidence(EvidenceBuilder.buildEvidence(link -> link.strata = strata)).status();
+    return Blindness.testEvidence(EvidenceBuilder.buildEvidence(link -> link.strata = strata))
+        .status();
   }
 
   private List<Stratum> drawStrata(int stratumCount, IntPredicate isImpaired) {
     int foldSize = FLOW_COUNT / stratumCount / 2;
     return IntStream.range(0, stratumCount)
-        .mapToObj(stratum -> new Stratum(drawFold(foldSize, isImpaired.test(stratum)), drawFold(foldSize, isImpaired.test(stratum))))
+        .mapToObj(
+            stratum ->
+                new Stratum(
+                    drawFold(foldSize, isImpaired.test(stratum)),
+                    drawFold(foldSize, isImpaired.test(stratum))))
         .toList();
   }
 
@@ -64,7 +73,8 @@ class BlindnessTest {
     double evidence = 0;
     for (int flow = 0; flow < flowCount; flow++) {
       boolean isSlow = random.nextDouble() < (isImpaired ? IMPAIRED_RATE : HEALTHY_RATE);
-      evidence += Math.log(isSlow ? testedRate / HEALTHY_RATE : (1 - testedRate) / (1 - HEALTHY_RATE));
+      evidence +=
+          Math.log(isSlow ? testedRate / HEALTHY_RATE : (1 - testedRate) / (1 - HEALTHY_RATE));
     }
     return new Fold(flowCount, (float) evidence);
   }

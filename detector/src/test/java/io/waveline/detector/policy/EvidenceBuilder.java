@@ -1,6 +1,5 @@
 package io.waveline.detector.policy;
 
-
 import io.waveline.detector.policy.FaultEvidence.ControlGroup;
 import io.waveline.detector.policy.FaultEvidence.Controls;
 import io.waveline.detector.policy.FaultEvidence.End;
@@ -53,7 +52,9 @@ final class EvidenceBuilder {
   /** {@code getEvidence} takes the second since the onset. */
   static List<StartInterval> createTimeline(int secondCount, IntToDoubleFunction getEvidence) {
     return IntStream.range(0, secondCount)
-        .mapToObj(second -> new StartInterval(ONSET_MS + 1000L * second, getEvidence.applyAsDouble(second)))
+        .mapToObj(
+            second ->
+                new StartInterval(ONSET_MS + 1000L * second, getEvidence.applyAsDouble(second)))
         .toList();
   }
 
@@ -85,12 +86,30 @@ final class EvidenceBuilder {
 
   FaultEvidence build() {
     return new FaultEvidence(
-        "L1", ONSET_MS + elapsedMs, ONSET_MS, canAlarm, isHostLink, source, measuredLossRate, symptom,
-        new Load(100, isLoadKnown, mayBeUnexported, samplingInterval, portState, discardRates, hasUnconfirmedPeak, utilization, utilizationRise, 12_000),
+        "L1",
+        ONSET_MS + elapsedMs,
+        ONSET_MS,
+        canAlarm,
+        isHostLink,
+        source,
+        measuredLossRate,
+        symptom,
+        new Load(
+            100,
+            isLoadKnown,
+            mayBeUnexported,
+            samplingInterval,
+            portState,
+            discardRates,
+            hasUnconfirmedPeak,
+            utilization,
+            utilizationRise,
+            12_000),
         new Controls(List.of(lowerEnd, upperEnd), parallelLinks),
         timeline,
         source == Source.FLOW_DURATIONS
-            ? new Flows(200, impairment, directionEvidence, windowMegabytes, Map.of("service port", strata))
+            ? new Flows(
+                200, impairment, directionEvidence, windowMegabytes, Map.of("service port", strata))
             : null);
   }
 }

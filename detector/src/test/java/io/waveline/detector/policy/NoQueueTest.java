@@ -14,7 +14,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Each case is the evidence of one true event on a link of 100 Gbit/s that samples 1 flow in 100. */
+/**
+ * Each case is the evidence of one true event on a link of 100 Gbit/s that samples 1 flow in 100.
+ */
 class NoQueueTest {
   @ParameterizedTest
   @MethodSource("listCases")
@@ -24,33 +26,179 @@ class NoQueueTest {
   }
 
   static Stream<Arguments> listCases() {
-    return Stream.of(createCase("heavy loss", Status.PASSED, link -> {link.utilization = 0.3;}),
-createCase("a blackhole", Status.PASSED, link -> {link.setBlackhole();}),
-createCase("mild loss in both directions", Status.PASSED, link -> {link.setMildLoss();link.directionEvidence = 30;}),
-createCase("mild loss on a port without discards", Status.PASSED, link -> {link.setMildLoss();link.portState = PortState.SPARE_CAPACITY;}),
-createCase("a delay with a complete export", Status.PASSED, link -> {link.setSlowdown(5, 0);link.samplingInterval = 1;}),
-createCase("a delay of 500 MB of buffer", Status.PASSED, link -> {link.setSlowdown(40, 0);}),
-createCase("a ceiling that takes 50,000 flows to fill the link", Status.PASSED, link -> {link.setSlowdown(5, 4000);}),
-createCase("a deficit of 2%", Status.PASSED, link -> {link.source = Source.PACKET_DEFICIT; link.measuredLossRate = 0.02;}),
-createCase("sampled loss that spares the other cables", Status.PASSED, link -> {link.source = Source.SAMPLED_CABLES;link.samplingInterval = 1;}),
-createCase("an unsampled bulk copy in a deep buffer", Status.AMBIGUOUS, link -> {link.setSlowdown(10, 0);}),
-createCase("an unsampled bulk copy of 100 flows", Status.AMBIGUOUS, link -> {link.setSlowdown(1, 8);}),
-createCase("a starved traffic class", Status.AMBIGUOUS, link -> {link.symptom = Symptom.REDUCED_RATE; link.impairment = new Impairment(0.75, 100, 4000, 0, 0, false);}),
-createCase("microbursts with a complete export", Status.AMBIGUOUS, link -> {link.setMildLoss();link.samplingInterval = 1;}),
-createCase("microbursts without discards", Status.AMBIGUOUS, link -> {link.setSlowdown(0.4, 0);link.portState = PortState.SPARE_CAPACITY;}),
-createCase("microbursts in packet deficits", Status.AMBIGUOUS, link -> {link.source = Source.PACKET_DEFICIT; link.measuredLossRate = 0.002;link.samplingInterval = 1;}),
-createCase("a shaper in a host", Status.AMBIGUOUS, link -> {link.isHostLink = true; link.setSlowdown(5, 80);link.portState = PortState.SPARE_CAPACITY;}),
-createCase("a busy link whose speed may be overstated", Status.AMBIGUOUS, link -> {link.setSlowdown(5, 0); link.hasUnconfirmedPeak = true;link.samplingInterval = 1;}),
-createCase("heavy loss on a full link", Status.AMBIGUOUS, link -> {link.portState = PortState.FULL;}),
-createCase("a full port", Status.FAILED, link -> {link.setMildLoss();link.portState = PortState.FULL;}),
-createCase("a port that discards", Status.FAILED, link -> {link.setMildLoss();link.portState = PortState.DISCARDING; link.discardRates = List.of(0.001);}),
-createCase("an exported bulk copy", Status.FAILED, link -> {link.setSlowdown(5, 0); link.utilization = 0.9;link.samplingInterval = 1;}),
-createCase("a partly exported bulk copy", Status.FAILED, link -> {link.setSlowdown(5, 0); link.utilizationRise = 0.3;}),
-createCase("a load whose records are missing", Status.FAILED, link -> {link.isLoadKnown = false; link.mayBeUnexported = true;}),
-createCase("sampled loss before the counters are due", Status.FAILED, link -> {link.source = Source.SAMPLED_HEADERS; link.measuredLossRate = 0.02; link.portState = PortState.PENDING; link.elapsedMs = 15_000;}));
+    return Stream.of(
+        createCase(
+            "heavy loss",
+            Status.PASSED,
+            link -> {
+              link.utilization = 0.3;
+            }),
+        createCase(
+            "a blackhole",
+            Status.PASSED,
+            link -> {
+              link.setBlackhole();
+            }),
+        createCase(
+            "mild loss in both directions",
+            Status.PASSED,
+            link -> {
+              link.setMildLoss();
+              link.directionEvidence = 30;
+            }),
+        createCase(
+            "mild loss on a port without discards",
+            Status.PASSED,
+            link -> {
+              link.setMildLoss();
+              link.portState = PortState.SPARE_CAPACITY;
+            }),
+        createCase(
+            "a delay with a complete export",
+            Status.PASSED,
+            link -> {
+              link.setSlowdown(5, 0);
+              link.samplingInterval = 1;
+            }),
+        createCase(
+            "a delay of 500 MB of buffer",
+            Status.PASSED,
+            link -> {
+              link.setSlowdown(40, 0);
+            }),
+        createCase(
+            "a ceiling that takes 50,000 flows to fill the link",
+            Status.PASSED,
+            link -> {
+              link.setSlowdown(5, 4000);
+            }),
+        createCase(
+            "a deficit of 2%",
+            Status.PASSED,
+            link -> {
+              link.source = Source.PACKET_DEFICIT;
+              link.measuredLossRate = 0.02;
+            }),
+        createCase(
+            "sampled loss that spares the other cables",
+            Status.PASSED,
+            link -> {
+              link.source = Source.SAMPLED_CABLES;
+              link.samplingInterval = 1;
+            }),
+        createCase(
+            "an unsampled bulk copy in a deep buffer",
+            Status.AMBIGUOUS,
+            link -> {
+              link.setSlowdown(10, 0);
+            }),
+        createCase(
+            "an unsampled bulk copy of 100 flows",
+            Status.AMBIGUOUS,
+            link -> {
+              link.setSlowdown(1, 8);
+            }),
+        createCase(
+            "a starved traffic class",
+            Status.AMBIGUOUS,
+            link -> {
+              link.symptom = Symptom.REDUCED_RATE;
+              link.impairment = new Impairment(0.75, 100, 4000, 0, 0, false);
+            }),
+        createCase(
+            "microbursts with a complete export",
+            Status.AMBIGUOUS,
+            link -> {
+              link.setMildLoss();
+              link.samplingInterval = 1;
+            }),
+        createCase(
+            "microbursts without discards",
+            Status.AMBIGUOUS,
+            link -> {
+              link.setSlowdown(0.4, 0);
+              link.portState = PortState.SPARE_CAPACITY;
+            }),
+        createCase(
+            "microbursts in packet deficits",
+            Status.AMBIGUOUS,
+            link -> {
+              link.source = Source.PACKET_DEFICIT;
+              link.measuredLossRate = 0.002;
+              link.samplingInterval = 1;
+            }),
+        createCase(
+            "a shaper in a host",
+            Status.AMBIGUOUS,
+            link -> {
+              link.isHostLink = true;
+              link.setSlowdown(5, 80);
+              link.portState = PortState.SPARE_CAPACITY;
+            }),
+        createCase(
+            "a busy link whose speed may be overstated",
+            Status.AMBIGUOUS,
+            link -> {
+              link.setSlowdown(5, 0);
+              link.hasUnconfirmedPeak = true;
+              link.samplingInterval = 1;
+            }),
+        createCase(
+            "heavy loss on a full link",
+            Status.AMBIGUOUS,
+            link -> {
+              link.portState = PortState.FULL;
+            }),
+        createCase(
+            "a full port",
+            Status.FAILED,
+            link -> {
+              link.setMildLoss();
+              link.portState = PortState.FULL;
+            }),
+        createCase(
+            "a port that discards",
+            Status.FAILED,
+            link -> {
+              link.setMildLoss();
+              link.portState = PortState.DISCARDING;
+              link.discardRates = List.of(0.001);
+            }),
+        createCase(
+            "an exported bulk copy",
+            Status.FAILED,
+            link -> {
+              link.setSlowdown(5, 0);
+              link.utilization = 0.9;
+              link.samplingInterval = 1;
+            }),
+        createCase(
+            "a partly exported bulk copy",
+            Status.FAILED,
+            link -> {
+              link.setSlowdown(5, 0);
+              link.utilizationRise = 0.3;
+            }),
+        createCase(
+            "a load whose records are missing",
+            Status.FAILED,
+            link -> {
+              link.isLoadKnown = false;
+              link.mayBeUnexported = true;
+            }),
+        createCase(
+            "sampled loss before the counters are due",
+            Status.FAILED,
+            link -> {
+              link.source = Source.SAMPLED_HEADERS;
+              link.measuredLossRate = 0.02;
+              link.portState = PortState.PENDING;
+              link.elapsedMs = 15_000;
+            }));
   }
 
-  private static Arguments createCase(String truth, Status expected, Consumer<EvidenceBuilder> change) {
+  private static Arguments createCase(
+      String truth, Status expected, Consumer<EvidenceBuilder> change) {
     return Arguments.argumentSet(truth, EvidenceBuilder.buildEvidence(change), expected);
   }
 }

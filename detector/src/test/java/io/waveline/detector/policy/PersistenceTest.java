@@ -2,9 +2,9 @@ package io.waveline.detector.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.detector.policy.Outcome.Status;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.policy.Outcome.Status;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,8 +14,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PersistenceTest {
   @ParameterizedTest
   @CsvSource({"false, 10, FAILED", "false, 11, PASSED", "true, 30, FAILED", "true, 31, PASSED"})
-  void needsTenSecondsOfStartsAndThirtyForBlocking(boolean isBlocking, int durationS, Status expected) {
-    assertThat(testWindows(isBlocking, 120, 120, second -> second < durationS ? 12 : -1, durationS + 5)).isEqualTo(expected);
+  void needsTenSecondsOfStartsAndThirtyForBlocking(
+      boolean isBlocking, int durationS, Status expected) {
+    assertThat(
+            testWindows(
+                isBlocking, 120, 120, second -> second < durationS ? 12 : -1, durationS + 5))
+        .isEqualTo(expected);
   }
 
   @Test
@@ -26,7 +30,8 @@ class PersistenceTest {
 
   @Test
   void passesAFlappingLinkThatIsDownForASecondInTwenty() {
-    assertThat(testWindows(true, 120, 5, second -> second % 20 == 0 ? 15 : 0, 45)).isEqualTo(Status.PASSED);
+    assertThat(testWindows(true, 120, 5, second -> second % 20 == 0 ? 15 : 0, 45))
+        .isEqualTo(Status.PASSED);
   }
 
   @Test
@@ -37,29 +42,44 @@ class PersistenceTest {
 
   @Test
   void failsOneOutageAfterAFewSlowFlows() {
-    assertThat(testWindows(true, 120, 5, second -> second >= 60 ? 50 : second % 15 == 0 ? 3 : 0, 65)).isEqualTo(Status.FAILED);
+    assertThat(
+            testWindows(true, 120, 5, second -> second >= 60 ? 50 : second % 15 == 0 ? 3 : 0, 65))
+        .isEqualTo(Status.FAILED);
   }
 
   @Test
   void failsTwoBriefOutagesThatAreFarApart() {
-    assertThat(testWindows(true, 20, 5, second -> second % 100 < 4 ? 50 : 0, 110)).isEqualTo(Status.FAILED);
+    assertThat(testWindows(true, 20, 5, second -> second % 100 < 4 ? 50 : 0, 110))
+        .isEqualTo(Status.FAILED);
   }
 
   @Test
   void failsAnEventThatEndedAMinuteAgo() {
-    assertThat(testWindows(false, 120, 5, second -> second < 40 ? 12 : -1, 100)).isEqualTo(Status.FAILED);
+    assertThat(testWindows(false, 120, 5, second -> second < 40 ? 12 : -1, 100))
+        .isEqualTo(Status.FAILED);
   }
 
   @Test
   void discardsTheWinsOfAReleasedCheckpoint() {
     BinaryReader released =
-        new BinaryReader(new BinaryWriter().writeVarLong(5000).writeVarLong(50_000).writeVarLong(10).writeVarLong(3).writeVarLong(77).toByteArray());
+        new BinaryReader(
+            new BinaryWriter()
+                .writeVarLong(5000)
+                .writeVarLong(50_000)
+                .writeVarLong(10)
+                .writeVarLong(3)
+                .writeVarLong(77)
+                .toByteArray());
     assertThat(PolicyState.readFrom(released, 12)).isEqualTo(PolicyState.INITIAL);
     assertThat(released.readVarInt()).isEqualTo(77);
   }
 
-  /** Returns the result at {@code endS}, after a win every {@code stepS} with a sample of {@code sampledS}. */
-  private static Status testWindows(boolean isBlocking, int sampledS, int stepS, IntToDoubleFunction getEvidence, int endS) {
+  /**
+   * Returns the result at {@code endS}, after a win every {@code stepS} with a sample of {@code
+   * sampledS}.
+   */
+  private static Status testWindows(
+      boolean isBlocking, int sampledS, int stepS, IntToDoubleFunction getEvidence, int endS) {
     EvidenceBuilder link = new EvidenceBuilder();
     if (isBlocking) {
       link.setBlackhole();
@@ -67,7 +87,9 @@ class PersistenceTest {
     PolicyState state = PolicyState.INITIAL;
     for (int timeS = (endS - 1) % stepS + 1; timeS <= endS; timeS += stepS) {
       link.elapsedMs = 1000L * timeS;
-      link.timeline = EvidenceBuilder.createTimeline(timeS, getEvidence).subList(Math.max(0, timeS - sampledS), timeS);
+      link.timeline =
+          EvidenceBuilder.createTimeline(timeS, getEvidence)
+              .subList(Math.max(0, timeS - sampledS), timeS);
       state = Persistence.extendSpan(state, link.build());
     }
     return Persistence.testSpan(state, link.build()).status();

@@ -26,21 +26,82 @@ class PositiveEvidencePolicyTest {
   }
 
   static Stream<Arguments> listCases() {
-    return Stream.of(createCase("a blackhole between switches", Level.ALARM, link -> {link.setBlackhole();}),
-createCase("port errors on a host link", Level.ALARM, link -> {link.useOnlyLinkOfHost(); link.source = Source.PORT_COUNTERS; link.elapsedMs = 0;}),
-createCase("a host link whose port flaps", Level.ALARM, link -> {link.useOnlyLinkOfHost(); link.symptom = Symptom.FLAPPING; link.portState = PortState.DOWN;}),
-createCase("mild loss in one direction", Level.CONFIRMED, link -> {link.setMildLoss();}),
-createCase("heavy loss on a host link", Level.CONFIRMED, link -> {link.useOnlyLinkOfHost();}),
-createCase("a blackhole on a host link", Level.CONFIRMED, link -> {link.useOnlyLinkOfHost(); link.setBlackhole();}),
-createCase("a brief blackhole on a host link", Level.SUSPECTED, link -> {link.useOnlyLinkOfHost(); link.setBlackhole(); link.timeline = link.timeline.subList(40, 60);}),
-createCase("a cable that lacks its share of the flows", Level.SUSPECTED, link -> {link.source = Source.SAMPLED_SHARE; link.setBlackhole();}),
-createCase("a fault that may be on another link", Level.SUSPECTED, link -> {link.canAlarm = false;}),
-createCase("port errors in an incomplete window", Level.SUSPECTED, link -> {link.canAlarm = false; link.source = Source.PORT_COUNTERS;}));
+    return Stream.of(
+        createCase(
+            "a blackhole between switches",
+            Level.ALARM,
+            link -> {
+              link.setBlackhole();
+            }),
+        createCase(
+            "port errors on a host link",
+            Level.ALARM,
+            link -> {
+              link.useOnlyLinkOfHost();
+              link.source = Source.PORT_COUNTERS;
+              link.elapsedMs = 0;
+            }),
+        createCase(
+            "a host link whose port flaps",
+            Level.ALARM,
+            link -> {
+              link.useOnlyLinkOfHost();
+              link.symptom = Symptom.FLAPPING;
+              link.portState = PortState.DOWN;
+            }),
+        createCase(
+            "mild loss in one direction",
+            Level.CONFIRMED,
+            link -> {
+              link.setMildLoss();
+            }),
+        createCase(
+            "heavy loss on a host link",
+            Level.CONFIRMED,
+            link -> {
+              link.useOnlyLinkOfHost();
+            }),
+        createCase(
+            "a blackhole on a host link",
+            Level.CONFIRMED,
+            link -> {
+              link.useOnlyLinkOfHost();
+              link.setBlackhole();
+            }),
+        createCase(
+            "a brief blackhole on a host link",
+            Level.SUSPECTED,
+            link -> {
+              link.useOnlyLinkOfHost();
+              link.setBlackhole();
+              link.timeline = link.timeline.subList(40, 60);
+            }),
+        createCase(
+            "a cable that lacks its share of the flows",
+            Level.SUSPECTED,
+            link -> {
+              link.source = Source.SAMPLED_SHARE;
+              link.setBlackhole();
+            }),
+        createCase(
+            "a fault that may be on another link",
+            Level.SUSPECTED,
+            link -> {
+              link.canAlarm = false;
+            }),
+        createCase(
+            "port errors in an incomplete window",
+            Level.SUSPECTED,
+            link -> {
+              link.canAlarm = false;
+              link.source = Source.PORT_COUNTERS;
+            }));
   }
 
   @Test
   void statesEachPassedTestWithItsCounts() {
-    assertThat(AlarmPolicy.DEFAULT.decide(new EvidenceBuilder().build(), PolicyState.INITIAL).reason())
+    assertThat(
+            AlarmPolicy.DEFAULT.decide(new EvidenceBuilder().build(), PolicyState.INITIAL).reason())
         .isEqualTo(
             "tests passed: contrast (0 of 7 control links at rack impaired and 0 of 7 control links at spine impaired), "
                 + "blindness (no service port is spared in 200 sampled flows), "
@@ -65,11 +126,13 @@ createCase("port errors in an incomplete window", Level.SUSPECTED, link -> {link
     assertThat(decision.level()).isEqualTo(Level.SUSPECTED);
     assertThat(decision.reason()).contains("an alarm needs " + criterion.getLabel());
 
-    AlarmPolicy otherTests = new PositiveEvidencePolicy(EnumSet.complementOf(EnumSet.of(criterion)));
+    AlarmPolicy otherTests =
+        new PositiveEvidencePolicy(EnumSet.complementOf(EnumSet.of(criterion)));
     assertThat(otherTests.decide(link.build(), PolicyState.INITIAL).isAlarm()).isTrue();
   }
 
-  private static Arguments createCase(String truth, Level expected, Consumer<EvidenceBuilder> change) {
+  private static Arguments createCase(
+      String truth, Level expected, Consumer<EvidenceBuilder> change) {
     return Arguments.argumentSet(truth, EvidenceBuilder.buildEvidence(change), expected);
   }
 }

@@ -132,7 +132,7 @@ final class EvaluateCommand implements Callable<Integer> {
       paramLabel = "KIND",
       split = ",",
       description =
-          "In place of --seeds, repeats the runs that had such an error in --against: miss, no_alarm, unconfirmed, slow, false_alarm, life_cycle, coverage.")
+          "In place of --seeds, repeats the runs that had such an error in --against: miss, no_alarm, unconfirmed, no_core_alarm, slow, false_alarm, life_cycle, coverage.")
   private List<ErrorKind> errorKinds = new ArrayList<>();
 
   @Option(

@@ -11,6 +11,8 @@ public enum ErrorKind {
   NO_ALARM,
   /** The same, and that advisory was not confirmed. */
   UNCONFIRMED,
+  /** The same as {@link #NO_ALARM}, for blocking or a fault in both directions between switches. */
+  NO_CORE_ALARM,
   SLOW,
   FALSE_ALARM,
   LIFE_CYCLE,
@@ -22,6 +24,7 @@ public enum ErrorKind {
       case MISS -> run.faults().stream().anyMatch(Fault::isMissed);
       case NO_ALARM -> run.faults().stream().anyMatch(Fault::isAlarmMissing);
       case UNCONFIRMED -> run.faults().stream().anyMatch(Fault::isUnconfirmed);
+      case NO_CORE_ALARM -> run.faults().stream().anyMatch(Fault::isCoreAlarmMissing);
       case SLOW -> run.faults().stream().anyMatch(Fault::isSlow);
       case FALSE_ALARM -> !run.falseAlarms().isEmpty();
       case LIFE_CYCLE ->

@@ -205,6 +205,18 @@ public record RunResult(
       return isAlarmMissing() && confirmedS == null;
     }
 
+    /**
+     * Returns whether the fault lacks an alarm, although neither a host nor one queue imitates it.
+     */
+    @JsonIgnore
+    public boolean isCoreAlarmMissing() {
+      return isAlarmMissing()
+          && !isOnHostLink()
+          && (kind.equals("blackhole")
+              || kind.equals("flapping")
+              || "BOTH".equals(String.valueOf(parameters.get("direction"))));
+    }
+
     /** Returns whether the fault had no alarm in time, but an advisory that replaces one. */
     @JsonIgnore
     public boolean isAdvised() {

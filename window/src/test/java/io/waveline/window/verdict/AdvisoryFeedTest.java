@@ -43,9 +43,12 @@ class AdvisoryFeedTest {
 
   @Test
   void raisesAConfirmedAdvisoryUnderANewId() {
-    AdvisoryChange confirmation = AdvisoryChange.supersede(RAISE.links(), LINK_SET, AdvisoryReason.CONFIRMED, EVIDENCE);
+    AdvisoryChange confirmation =
+        AdvisoryChange.supersede(RAISE.links(), LINK_SET, AdvisoryReason.CONFIRMED, EVIDENCE);
 
-    assertThat(new AdvisoryFeed().apply(WINDOW, List.of(RAISE, confirmation, RAISE.withConfirmation(true))))
+    assertThat(
+            new AdvisoryFeed()
+                .apply(WINDOW, List.of(RAISE, confirmation, RAISE.withConfirmation(true))))
         .map(Json.MAPPER::writeValueAsString)
         .satisfiesExactly(
             line -> assertThat(line).doesNotContain("confirmed"),
