@@ -83,17 +83,18 @@ public final class CheckpointPartitioner {
     PartitionLayout layout = PartitionLayout.of(topology);
     extractModels(whole, topology);
     ExporterModels models = ExporterModels.readFrom(whole, getAllSwitches(topology));
+    CoverageEstimator coverage = CoverageEstimator.readFrom(whole);
     List<SflowHistory> histories =
-        SflowHistory.readCheckpoint(whole, CoverageEstimator.readFrom(whole))
-            .splitByPartition(topology, layout);
-    whole.removeSection(ExporterModels.SECTION);
-    whole.removeSection(SflowHistory.SECTION);
+        SflowHistory.readCheckpoint(whole, coverage).splitByPartition(topology, layout);
+    List<CoverageEstimator> coverages = coverage.splitByRegion(topology);
     return IntStream.range(0, layout.getExporterPartitionCount())
         .mapToObj(
             index -> {
               Checkpoint part = new Checkpoint(whole.getEndMs());
               histories.get(index).writeCheckpoint(part);
+              coverages.get(index).writeTo(part);
               new ExporterModels(layout.getSwitches(index)).addAll(models).writeTo(part);
+              part.listSections().forEach(whole::removeSection);
               return part;
             })
         .toList();
@@ -109,6 +110,7 @@ public final class CheckpointPartitioner {
     }
     models.writeTo(whole);
     history.writeCheckpoint(whole);
+    CoverageEstimator.join(parts.stream().map(CoverageEstimator::readFrom).toList()).writeTo(whole);
   }
 
   /** Gives the exporter models at the end of an earlier export profile their own section. */

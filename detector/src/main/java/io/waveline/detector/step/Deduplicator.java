@@ -168,7 +168,11 @@ final class Deduplicator {
     tallies.sort(Comparator.comparing(StreamTally::getKey));
     StreamTally.finishAll(tallies);
     return new InputSummary(
-        sum, InputSummary.encodeTallies(tallies), changedAgents, rejected, remoteRecords);
+        sum,
+        InputSummary.encodeTallies(tallies, context.topology()),
+        changedAgents,
+        rejected,
+        remoteRecords);
   }
 
   private void sampleRecords(

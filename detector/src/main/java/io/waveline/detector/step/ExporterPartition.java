@@ -2,30 +2,38 @@ package io.waveline.detector.step;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.coverage.ClosingHeaders;
+import io.waveline.coverage.CoverageEstimator;
+import io.waveline.coverage.CoverageSums;
+import io.waveline.coverage.StreamTally;
 import io.waveline.detector.exporters.ExporterModels;
 import io.waveline.detector.exporters.RackMedians;
 import io.waveline.detector.partition.Partition;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.partition.Stage;
-import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.CountSummary;
 import io.waveline.detector.rounds.ExporterCorrection;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
- * The state of one region's exporters during one window: their sFlow history and their models.
+ * The state of one region's exporters during one window: their sFlow history, coverage and models.
  * {@link ExporterRounds} writes its requests and reads its replies.
  */
 final class ExporterPartition implements Partition {
   private final SflowHistory sflowHistory;
+  private final CoverageEstimator coverage;
   private final ExporterModels models;
   private WindowContext context;
 
   ExporterPartition(WindowContext context, PartitionLayout layout, int index, Checkpoint previous) {
     this.context = context;
     sflowHistory = SflowHistory.readCheckpoint(previous);
+    coverage = CoverageEstimator.readFrom(previous);
+    coverage.addIdleTime(Math.max(0, context.startMs() - previous.getEndMs()));
     models = ExporterModels.readFrom(previous, layout.getSwitches(index));
   }
 
@@ -41,6 +49,7 @@ final class ExporterPartition implements Partition {
     switch (stage) {
       case PREPARE -> writeModel(reply);
       case COUNT -> acceptSummaries(reader, summaries, reply);
+      case COVERAGE -> coverage.concludeWindow(CoverageSums.readFrom(reader)).writeTo(reply);
       case FILTER -> learnWindow(reader, reply);
       default -> throw new IllegalArgumentException("an exporter partition has no stage " + stage);
     }
@@ -49,27 +58,25 @@ final class ExporterPartition implements Partition {
 
   private void writeModel(BinaryWriter reply) {
     ExporterCorrection.writeMap(reply, models.createCorrections(context.topology()));
-    sflowHistory.getUsage().writeTo(reply);
+    sflowHistory.getUsage().writeTo(reply.writeVarLong(coverage.getHorizonMs()));
     reply.writeList(
         SflowQuery.encodeBlocks(sflowHistory, context.topology()), SflowQuery.Block::writeTo);
   }
 
   private void acceptSummaries(BinaryReader request, List<byte[]> summaries, BinaryWriter reply) {
-    CounterMap statistics = new CounterMap();
-    SflowHistory changedAgents = new SflowHistory();
-    for (byte[] summary : summaries) {
-      BinaryReader reader = new BinaryReader(summary);
-      if (reader.readBoolean()) {
-        changedAgents.putAll(SflowHistory.readFrom(reader, _ -> true));
-      }
-      statistics.addFrom(reader);
-    }
+    List<BinaryReader> readers = summaries.stream().map(BinaryReader::new).toList();
+    InputSummary input = Summaries.readInput(readers);
     boolean isFirstCount = request.readBoolean();
     if (isFirstCount) {
+      Objects.requireNonNull(input, "the first count has no input summary");
       sflowHistory.setUsage(SflowHistory.Usage.readFrom(request));
-      sflowHistory.addWindow(changedAgents, context.getEndMs());
+      sflowHistory.addWindow(input.changedAgents(), context.getEndMs());
+      List<StreamTally> tallies = input.decodeTallies();
+      coverage
+          .observeWindow(context, tallies, ClosingHeaders.readFrom(request), input.remoteRecords())
+          .writeTo(reply.writeBoolean(!tallies.isEmpty()));
     }
-    models.measureRacks(statistics, context.topology(), reply);
+    models.measureRacks(CountSummary.readStatistics(readers), context.topology(), reply);
   }
 
   private void learnWindow(BinaryReader request, BinaryWriter reply) {
@@ -87,6 +94,7 @@ final class ExporterPartition implements Partition {
   public List<Checkpoint> createCheckpoints() {
     Checkpoint next = new Checkpoint(context.getEndMs());
     sflowHistory.writeCheckpoint(next);
+    coverage.writeTo(next);
     models.writeTo(next);
     return List.of(next);
   }

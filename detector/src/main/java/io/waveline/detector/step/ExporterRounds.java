@@ -2,6 +2,10 @@ package io.waveline.detector.step;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.coverage.ClosingHeaders;
+import io.waveline.coverage.CoverageEstimator;
+import io.waveline.coverage.CoveragePart;
+import io.waveline.coverage.CoverageSums;
 import io.waveline.coverage.WindowCoverage;
 import io.waveline.detector.exporters.ExporterReports;
 import io.waveline.detector.exporters.ExporterView;
@@ -10,6 +14,7 @@ import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.partition.PartitionMessages;
 import io.waveline.detector.partition.Stage;
 import io.waveline.detector.rounds.ExporterCorrection;
+import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -17,6 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +35,13 @@ final class ExporterRounds implements ExporterView {
 
   private final List<SflowQuery.Block> sflowBlocks = new ArrayList<>();
   private SflowHistory.Usage sflowUsage = SflowHistory.Usage.NONE;
-  private boolean isCounted;
+  private int horizonMs;
+  private ClosingHeaders closingHeaders = ClosingHeaders.NONE;
+  private boolean hasMessages;
+
+  /** Present after the first count. */
+  private Optional<CoverageSums> coverageSums = Optional.empty();
+
   private Optional<RackMedians> medians = Optional.empty();
   private @Nullable WindowCoverage coverage;
   private @Nullable ExporterReports reports;
@@ -39,21 +51,37 @@ final class ExporterRounds implements ExporterView {
   }
 
   /** Returns one request for each partition, or none if they take no part in {@code stage}. */
-  List<byte[]> createRequests(Stage stage) {
+  List<byte[]> createRequests(Stage stage, Topology topology) {
     BinaryWriter request = new BinaryWriter();
     switch (stage) {
       case PREPARE -> {}
-      case COUNT -> sflowUsage.writeTo(request.writeBoolean(!isCounted));
+      case COUNT -> {
+        return IntStream.range(0, partitionCount)
+            .mapToObj(partition -> createCountRequest(partition, topology))
+            .toList();
+      }
+      case COVERAGE -> coverageSums.orElseThrow().writeTo(request);
       case FILTER -> {
         request.writeBoolean(getCoverage().isComplete() && getCoverage().recordCount() > 0);
         request.writeBoolean(medians.isPresent());
         medians.ifPresent(present -> present.writeTo(request));
       }
-      case COVERAGE, EVIDENCE, FETCH -> {
+      case EVIDENCE, FETCH -> {
         return List.of();
       }
     }
     return PartitionMessages.repeatRequest(partitionCount, request.toByteArray());
+  }
+
+  private byte[] createCountRequest(int partition, Topology topology) {
+    BinaryWriter request = new BinaryWriter().writeBoolean(coverageSums.isEmpty());
+    if (coverageSums.isEmpty()) {
+      sflowUsage.writeTo(request);
+      closingHeaders
+          .filter(exporter -> CoverageEstimator.findPartition(topology, exporter) == partition)
+          .writeTo(request);
+    }
+    return request.toByteArray();
   }
 
   void acceptReplies(Stage stage, List<byte[]> replies, WindowContext context) {
@@ -61,16 +89,25 @@ final class ExporterRounds implements ExporterView {
     switch (stage) {
       case PREPARE -> readers.forEach(this::readModel);
       case COUNT -> {
-        isCounted = true;
+        if (coverageSums.isEmpty()) {
+          readers.forEach(reader -> hasMessages |= reader.readBoolean());
+          coverageSums =
+              Optional.of(
+                  CoverageSums.merge(readers.stream().map(CoverageSums::readFrom).toList()));
+        }
         medians = RackMedians.computeMedians(readers);
       }
+      case COVERAGE ->
+          coverage =
+              WindowCoverage.join(context, readers.stream().map(CoveragePart::readFrom).toList());
       case FILTER -> reports = new ExporterReports(context.topology(), readers);
-      case COVERAGE, EVIDENCE, FETCH -> {}
+      case EVIDENCE, FETCH -> {}
     }
   }
 
   private void readModel(BinaryReader reply) {
     corrections.putAll(ExporterCorrection.readMap(reply));
+    horizonMs = reply.readVarInt();
     sflowUsage = sflowUsage.add(SflowHistory.Usage.readFrom(reply));
     sflowBlocks.addAll(reply.readList(SflowQuery.Block::readFrom));
   }
@@ -79,8 +116,18 @@ final class ExporterRounds implements ExporterView {
     new SflowQuery(false, sflowUsage, new BitSet(), sflowBlocks).writeTo(query);
   }
 
-  void setCoverage(WindowCoverage windowCoverage) {
-    coverage = windowCoverage;
+  /** Returns the horizon, which is equal in all partitions. Requires {@link Stage#PREPARE}. */
+  int getHorizonMs() {
+    return horizonMs;
+  }
+
+  void setClosingHeaders(ClosingHeaders headers) {
+    closingHeaders = headers;
+  }
+
+  /** Returns whether any exporter has a message that counts. Requires {@link Stage#COUNT}. */
+  boolean hasMessages() {
+    return hasMessages;
   }
 
   @Override

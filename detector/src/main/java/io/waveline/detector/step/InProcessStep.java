@@ -29,8 +29,8 @@ public final class InProcessStep {
   private final byte[] previousCheckpoint;
   private WindowContext context;
 
-  /** The latest request with a query for the workers. */
-  private RoundRequest request;
+  /** The workers' query in the localizer's present request. */
+  private byte[] query;
 
   private @Nullable EncodedPartitions encodedPartitions;
   private @Nullable WindowResult result;
@@ -60,7 +60,7 @@ public final class InProcessStep {
     partitions = decoded.getKey();
     localizer = decoded.getValue();
     localizer.accept(partitions.runRound(localizer.createRequest(), List.of()));
-    request = localizer.createRequest();
+    query = Objects.requireNonNull(localizer.createRequest().workerQuery());
   }
 
   public InProcessStep(
@@ -82,7 +82,7 @@ public final class InProcessStep {
   /** See {@link Localizer#setHistoryId}. It must precede the first {@link #getQuery}. */
   public InProcessStep setHistoryId(long historyId) {
     localizer.setHistoryId(historyId);
-    request = localizer.createRequest();
+    query = Objects.requireNonNull(localizer.createRequest().workerQuery());
     return this;
   }
 
@@ -93,15 +93,17 @@ public final class InProcessStep {
 
   /** Returns the horizon of the window that follows {@code checkpoint}, which may be empty. */
   public static int readHorizonMs(byte[] checkpoint) {
-    return checkpoint.length == 0
-        ? 0
-        : CoverageEstimator.readHorizonMs(Checkpoint.decode(checkpoint));
+    if (checkpoint.length == 0) {
+      return 0;
+    }
+    Checkpoint stored = Checkpoint.decode(checkpoint);
+    return CoverageEstimator.readHorizonMs(
+        stored.readParts(Checkpoint.PartKind.EXPORTERS).stream().findFirst().orElse(stored));
   }
 
-  /** See {@link Localizer#setClosingHeaders}. It must precede the first {@link #getQuery}. */
+  /** See {@link Localizer#setClosingHeaders}. It must precede the first {@link #accept}. */
   public InProcessStep setClosingHeaders(ClosingHeaders headers) {
     localizer.setClosingHeaders(headers);
-    request = localizer.createRequest();
     return this;
   }
 
@@ -123,7 +125,7 @@ public final class InProcessStep {
   }
 
   public byte[] getQuery() {
-    return Objects.requireNonNull(request.workerQuery());
+    return query;
   }
 
   /**
@@ -136,6 +138,7 @@ public final class InProcessStep {
         summaries.isEmpty()
             ? List.of(new WindowWorker(context, List.of()).answer(getQuery()))
             : summaries;
+    RoundRequest request = localizer.createRequest();
     RoundReply reply = partitions.runRound(request, partitions.splitSummaries(answers));
     if (request.stage() == Stage.EVIDENCE) {
       parallelism.runTasks(
@@ -146,7 +149,7 @@ public final class InProcessStep {
     while (!localizer.isDone()) {
       RoundRequest next = localizer.createRequest();
       if (next.workerQuery() != null) {
-        request = next;
+        query = next.workerQuery();
         return;
       }
       localizer.accept(partitions.runRound(next, List.of()));

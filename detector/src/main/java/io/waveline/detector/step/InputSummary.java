@@ -3,21 +3,24 @@ package io.waveline.detector.step;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
+import io.waveline.coverage.CoverageEstimator;
 import io.waveline.coverage.RemoteRecords;
 import io.waveline.coverage.StreamTally;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.fabric.Topology;
-import io.waveline.window.Parallelism;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Which messages a set of workers counted.
  *
  * @param messageDigest the sum of the messages' content hashes, in which order cannot matter
- * @param encodedTallies each worker's list of tallies, sorted by stream. Only the localizer decodes
- *     them
+ * @param encodedTallies for each worker and exporter partition: the partition's index and a list of
+ *     tallies. Only that partition decodes them
  * @param changedAgents the sFlow agents that have a datagram in the window
  */
 record InputSummary(
@@ -51,20 +54,34 @@ record InputSummary(
         remoteRecords);
   }
 
-  static List<byte[]> encodeTallies(List<StreamTally> tallies) {
-    return tallies.isEmpty()
-        ? List.of()
-        : List.of(new BinaryWriter().writeList(tallies, StreamTally::writeTo).toByteArray());
+  static List<byte[]> encodeTallies(List<StreamTally> tallies, Topology topology) {
+    return tallies.stream()
+        .collect(
+            Collectors.groupingBy(
+                tally -> CoverageEstimator.findPartition(topology, tally.getKey().exporter()),
+                TreeMap::new,
+                Collectors.toList()))
+        .entrySet()
+        .stream()
+        .map(
+            entry ->
+                new BinaryWriter()
+                    .writeVarLong(entry.getKey())
+                    .writeList(entry.getValue(), StreamTally::writeTo)
+                    .toByteArray())
+        .sorted(Arrays::compare)
+        .toList();
   }
 
   /** Returns all tallies, sorted by stream. */
-  List<StreamTally> decodeTallies(Parallelism parallelism) {
+  List<StreamTally> decodeTallies() {
     List<StreamTally> tallies = new ArrayList<>();
-    parallelism
-        .mapElements(
-            encodedTallies, encoded -> new BinaryReader(encoded).readList(StreamTally::readFrom))
-        .forEach(tallies::addAll);
-    tallies.sort((left, right) -> left.getKey().compareTo(right.getKey()));
+    for (byte[] encoded : encodedTallies) {
+      BinaryReader reader = new BinaryReader(encoded);
+      var _ = reader.readVarInt();
+      tallies.addAll(reader.readList(StreamTally::readFrom));
+    }
+    tallies.sort(Comparator.comparing(StreamTally::getKey));
     return tallies;
   }
 
@@ -77,17 +94,26 @@ record InputSummary(
         RemoteRecords.readFrom(reader));
   }
 
-  /** Writes a summary for the localizer, and the input of each {@link ExporterPartition}. */
+  /** Writes one summary for the localizer and one for each {@link ExporterPartition}. */
   void writeParts(
       Topology topology,
       PartitionLayout layout,
       BinaryWriter localizerPart,
       List<BinaryWriter> exporterParts) {
-    new InputSummary(messageDigest, encodedTallies, new SflowHistory(), rejected, remoteRecords)
+    new InputSummary(messageDigest, List.of(), new SflowHistory(), rejected, new RemoteRecords())
         .writeTo(localizerPart);
     List<SflowHistory> agents = changedAgents.splitByPartition(topology, layout);
     for (int index = 0; index < exporterParts.size(); index++) {
-      agents.get(index).writeTo(exporterParts.get(index));
+      int partition = index;
+      new InputSummary(
+              new ContentHash(0, 0),
+              encodedTallies.stream()
+                  .filter(encoded -> new BinaryReader(encoded).readVarInt() == partition)
+                  .toList(),
+              agents.get(partition),
+              new RejectedMessages(),
+              remoteRecords)
+          .writeTo(exporterParts.get(partition));
     }
   }
 

@@ -4,8 +4,6 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.coverage.ClosingHeaders;
-import io.waveline.coverage.CoverageEstimator;
-import io.waveline.coverage.StreamTally;
 import io.waveline.coverage.WindowCoverage;
 import io.waveline.detector.Detection;
 import io.waveline.detector.Detector;
@@ -34,17 +32,14 @@ public final class Localizer {
   /** The workers' round, counted from 1, in which they read all of their records. */
   public static final int LONGEST_ROUND = 1;
 
-  private final CoverageEstimator coverageEstimator;
   private final ExporterRounds exporters;
   private final Detector detector;
-  private final Parallelism parallelism;
   private WindowContext context;
   private long historyId = AgentLeases.NO_HISTORY;
 
   /** The consecutive windows without a message before this one, or with it once that is known. */
   private int emptyWindowCount;
 
-  private ClosingHeaders closingHeaders = ClosingHeaders.NONE;
   private boolean hasInput;
   private ContentHash messageDigest = new ContentHash(0, 0);
   private RejectedMessages rejected = new RejectedMessages();
@@ -60,7 +55,6 @@ public final class Localizer {
       Parallelism parallelism,
       AlarmPolicy policy) {
     this.context = context;
-    this.parallelism = parallelism;
     emptyWindowCount =
         previous.readSection(IdleWindows.SECTION, BinaryReader::readVarInt).orElse(0);
     if (previous.getEndMs() != context.startMs()
@@ -71,8 +65,6 @@ public final class Localizer {
     }
     exporters = new ExporterRounds(layout);
     detector = new Detector(context, layout, previous, exporters, parallelism, policy);
-    coverageEstimator = CoverageEstimator.readFrom(previous);
-    coverageEstimator.addIdleTime(Math.max(0, context.startMs() - previous.getEndMs()));
   }
 
   /** Makes the lease tokens of a history valid. It must precede the request of the first count. */
@@ -82,12 +74,12 @@ public final class Localizer {
 
   /** Returns the time after the window's end from which it needs {@link ClosingHeaders}. */
   public int getHorizonMs() {
-    return coverageEstimator.getHorizonMs();
+    return exporters.getHorizonMs();
   }
 
   /** It must precede the request of the first count. Without it, every stream stays open. */
   public void setClosingHeaders(ClosingHeaders headers) {
-    closingHeaders = headers;
+    exporters.setClosingHeaders(headers);
   }
 
   /** Replaces a partial context by one of the same window, topology and settings. */
@@ -115,7 +107,8 @@ public final class Localizer {
         request.stage(),
         detectorQuery == null ? null : createWorkerQuery(detectorQuery),
         new PartitionMessages(
-            request.partitionRequests().links(), exporters.createRequests(request.stage())));
+            request.partitionRequests().links(),
+            exporters.createRequests(request.stage(), context.topology())));
   }
 
   private byte[] createWorkerQuery(byte[] detectorQuery) {
@@ -134,22 +127,15 @@ public final class Localizer {
       context.requireAllRoutes();
     }
     List<BinaryReader> readers = reply.summaries().stream().map(BinaryReader::new).toList();
+    exporters.acceptReplies(stage, reply.partitionReplies().exporters(), context);
     InputSummary input = Summaries.readInput(readers);
     if (input != null) {
-      acceptInput(input);
+      hasInput = true;
+      messageDigest = input.messageDigest();
+      rejected = input.rejected();
+      emptyWindowCount = exporters.hasMessages() ? 0 : emptyWindowCount + 1;
     }
-    exporters.acceptReplies(stage, reply.partitionReplies().exporters(), context);
     detector.accept(readers, reply.partitionReplies().links());
-  }
-
-  private void acceptInput(InputSummary input) {
-    hasInput = true;
-    messageDigest = input.messageDigest();
-    rejected = input.rejected();
-    List<StreamTally> tallies = input.decodeTallies(parallelism);
-    emptyWindowCount = tallies.isEmpty() ? emptyWindowCount + 1 : 0;
-    exporters.setCoverage(
-        coverageEstimator.advance(context, tallies, closingHeaders, input.remoteRecords()));
   }
 
   public boolean isDone() {
@@ -181,7 +167,7 @@ public final class Localizer {
   public Checkpoint createCheckpoint() {
     Checkpoint next = new Checkpoint(context.getEndMs());
     next.writeSection(IdleWindows.SECTION, writer -> writer.writeVarLong(emptyWindowCount));
-    parallelism.runTasks(() -> detector.writeTo(next), () -> coverageEstimator.writeTo(next));
+    detector.writeTo(next);
     return next;
   }
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * partition only stores them.
  */
 final class SflowHistory {
-  static final Section SECTION = new Section("sflow_history", 6);
+  private static final Section SECTION = new Section("sflow_history", 6);
 
   private static final int FIRST_VERSION_WITH_SAMPLES = 5;
 

@@ -28,7 +28,7 @@ public final class Checkpoint {
 
   /** Without these, silent exporters are forgotten and copies of earlier datagrams count again. */
   private static final Set<String> EXPORTER_SECTION_NAMES =
-      Set.of("streams", "exporter_activity", "rack_traffic", "sflow_history");
+      Set.of("streams", "exporter_activity", "rack_traffic", "coverage_fabric", "sflow_history");
 
   /** The kinds of partition checkpoints. */
   public enum PartKind {
@@ -144,6 +144,10 @@ public final class Checkpoint {
       byte[] part = encodedParts.get(index);
       putSlice(kind.getSection(index), part, 0, part.length);
     }
+  }
+
+  public List<Section> listSections() {
+    return List.copyOf(contents.keySet());
   }
 
   /** Removes every version of {@code section}. */

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,17 +16,16 @@ import java.util.stream.Stream;
 /** Reduces a query to what the owners in the subtree of one child need. */
 final class SubtreeQueries {
   private final Assignment assignment;
+  private final LongPredicate hasSameTopology;
   private final Map<Integer, List<IndexRange>> switchesByChildId = new HashMap<>();
 
-  SubtreeQueries(Assignment assignment) {
+  /** {@code hasSameTopology} accepts the windows that are known to have the assignment's. */
+  SubtreeQueries(Assignment assignment, LongPredicate hasSameTopology) {
     this.assignment = assignment;
+    this.hasSameTopology = hasSameTopology;
   }
 
-  /**
-   * @param hasSameTopology whether the window is known to have the topology of the assignment. Only
-   *     the root knows, since another node may not have applied a change yet
-   */
-  TreeRequest selectRequest(TreeRequest request, int childId, boolean hasSameTopology) {
+  TreeRequest selectRequest(TreeRequest request, int childId) {
     if (request.type() != TreeRequest.Type.QUERY) {
       return request;
     }
@@ -33,7 +33,7 @@ final class SubtreeQueries {
         SflowQuery.selectSwitches(
             request.query(),
             switchesByChildId.computeIfAbsent(childId, this::findSwitches),
-            hasSameTopology);
+            hasSameTopology.test(request.windowStartMs()));
     return new TreeRequest(request.type(), request.attempt(), request.windowStartMs(), query);
   }
 

@@ -51,6 +51,7 @@ public final class TreeNode {
   private final boolean isRoot;
 
   private final List<Integer> childIds;
+  private final SubtreeQueries subtreeQueries;
   private final long stragglerTimeoutMs;
   private final Set<Gather> gathers = new LinkedHashSet<>();
   private final Set<Suspicion> suspicions = new LinkedHashSet<>();
@@ -138,6 +139,13 @@ public final class TreeNode {
         TreePosition.locateInZones(
             participantIds.indexOf(services.localId()), zones.stream().map(List::size).toList());
     this.childIds = location.childIndexes().stream().map(participantIds::get).toList();
+    // Another node than the root may not have applied a change of the topology yet.
+    this.subtreeQueries =
+        new SubtreeQueries(
+            assignment,
+            startMs ->
+                isRoot
+                    && services.state().getTopologyHash(startMs).equals(assignment.topologyHash()));
     this.stragglerTimeoutMs =
         services.messenger().scaleTimeout(STRAGGLER_TIMEOUT_MS)
             + STRAGGLER_TIMEOUT_MS * failedAttemptCount / 2
@@ -196,7 +204,7 @@ public final class TreeNode {
     for (int childId : childIds) {
       channel.sendTreeRequest(
           childId,
-          request,
+          subtreeQueries.selectRequest(request, childId),
           answer ->
               answer.ifPresentOrElse(
                   result -> gather.addResult(childId, result),
