@@ -76,7 +76,7 @@ final class WindowScope {
   /** Creates the sparse tables from the {@code replies} of the window's last count. */
   FetchedLinks createTables(
       Topology topology, boolean hasOpaqueFlows, TraceSample sample, List<LinkReply> replies) {
-    FetchedLinks tables = new FetchedLinks(topology, hasOpaqueFlows, sample);
+    FetchedLinks tables = new FetchedLinks(topology, hasOpaqueFlows, sample, parallelism);
     tables.addRows(Stream.concat(replies.stream(), fetchedRows.stream()).toList());
     links = Optional.of(tables);
     return tables;

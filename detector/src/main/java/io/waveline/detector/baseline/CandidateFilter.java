@@ -131,7 +131,21 @@ public final class CandidateFilter {
       int slot = findSlot(isTypical, scored[row], isHostLink);
       int stalledSlot =
           findSlot(isTypical, scored[row] + unscored[row], isHostLink) + 2 * Severity.STALLED;
+      int position = (index >> 1) * FILTER_STATISTIC_COUNT + 2 * channel;
       if (slot == UNCACHED_SLOT
+          && mediumCounts[row] + severeCounts[row] + stalledCounts[row] == 0
+          && previousUnits[position + 1] == 0) {
+        // Without outliers no line is positive, so a sum of zero stays zero with any other line.
+        if (mildCounts[row] != 0 || previousUnits[position] != 0) {
+          computeLine(
+              link,
+              channel,
+              Severity.MILD,
+              scored[row],
+              counts.getMultiplicity(link, channel),
+              slot);
+        }
+      } else if (slot == UNCACHED_SLOT
           || stalledSlot > UNCACHED_SLOT
           || lines[slot] == 0
           || lines[stalledSlot] == 0) {
@@ -144,7 +158,7 @@ public final class CandidateFilter {
       double shallow =
           evaluateLine(mildCounts[row], slot + 2 * Severity.MILD) + clampToPositive(medium) / 2;
       double deep = medium + clampToPositive(rare + MAX_RARE_BAND_COST) - MAX_RARE_BAND_COST;
-      int position = (index >> 1) * FILTER_STATISTIC_COUNT + 2 * channel;
+
       totals[index >> 1] +=
           advanceSum(firstSlot, position, shallow) + advanceSum(firstSlot, position + 1, deep);
     }

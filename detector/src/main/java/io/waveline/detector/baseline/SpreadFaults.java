@@ -5,11 +5,12 @@ import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.rounds.LinkRows;
 import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.scoring.FastLog;
+import io.waveline.detector.scoring.Severity;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -26,15 +27,16 @@ final class SpreadFaults {
   /** With a larger share of possible flows, too few others are left to estimate their rate. */
   private static final double MAX_SHARE = 0.9;
 
-  /** By band: the outliers of the core links on the front, by their exposure. Both ascend. */
-  private final List<TreeMap<Double, Double>> fronts =
-      Stream.generate(TreeMap<Double, Double>::new).limit(BAND_COUNT).toList();
+  /** By band: the core links on the front. Both their exposures and their outliers ascend. */
+  private final List<List<Flows>> fronts =
+      Stream.<List<Flows>>generate(ArrayList::new).limit(BAND_COUNT).toList();
 
   /** Returns the fronts of a partition's {@code links}, which are empty without opaque hashes. */
   static SpreadFaults findLeadingLinks(LinkCounts counts, RangeIndex links) {
     SpreadFaults faults = new SpreadFaults();
     if (counts.hasOpaqueFlows()) {
-      links.getSwitchLinks().stream().forEach(link -> faults.addLink(counts, link));
+      links.getSwitchLinks().stream()
+          .forEach(link -> faults.addLink(counts, link, links.getRow(2 * link)));
     }
     return faults;
   }
@@ -46,9 +48,9 @@ final class SpreadFaults {
   double estimateOtherRate(Flows fabric, int band) {
     double otherRate = 1;
     double maxEvidence = MIN_EVIDENCE;
-    for (Map.Entry<Double, Double> entry : fronts.get(band).entrySet()) {
-      double exposure = entry.getKey();
-      double count = entry.getValue();
+    for (Flows link : fronts.get(band)) {
+      double exposure = link.exposure();
+      double count = link.outlierCount();
       double expected = fabric.outlierCount() * exposure / fabric.exposure();
       if (count > expected && exposure <= MAX_SHARE * fabric.exposure()) {
         double evidence =
@@ -63,10 +65,9 @@ final class SpreadFaults {
   }
 
   void writeTo(BinaryWriter writer) {
-    for (TreeMap<Double, Double> front : fronts) {
+    for (List<Flows> front : fronts) {
       writer.writeList(
-          front.entrySet(),
-          (entry, _) -> writer.writeDouble(entry.getKey()).writeDouble(entry.getValue()));
+          front, (link, _) -> writer.writeDouble(link.exposure()).writeDouble(link.outlierCount()));
     }
   }
 
@@ -79,35 +80,44 @@ final class SpreadFaults {
     }
   }
 
-  private void addLink(LinkCounts counts, int link) {
-    int[] channels = {selectChannel(counts, link, 0), selectChannel(counts, link, 1)};
-    for (int band = 0; band < BAND_COUNT; band++) {
-      double count = 0;
-      double exposure = 0;
-      for (int channel : channels) {
-        float multiplicity = counts.getMultiplicity(link, channel);
-        count += multiplicity * counts.getOutlierCount(link, channel, band);
-        exposure += multiplicity * counts.getExposure(link, channel, band);
+  private void addLink(LinkCounts counts, int link, int firstRow) {
+    double[] outlierCounts = new double[BAND_COUNT];
+    double scoredCount = 0;
+    double recordCount = 0;
+    for (int direction = 0; direction < 2; direction++) {
+      // The ACKs of a direction's possible flows return in the other, and may be less certain.
+      float dataMultiplicity = counts.getMultiplicity(link, direction);
+      float multiplicity = Math.max(dataMultiplicity, counts.getMultiplicity(link, 3 - direction));
+      int channel = multiplicity > dataMultiplicity ? 3 - direction : direction;
+      scoredCount += multiplicity * counts.getExposure(link, channel, Severity.MILD);
+      recordCount += multiplicity * counts.getExposure(link, channel, Severity.STALLED);
+      int firstColumn = channel < 2 ? LinkRows.OUTLIERS : LinkRows.ACK_OUTLIERS;
+      for (int band = 0; band < BAND_COUNT; band++) {
+        outlierCounts[band] +=
+            multiplicity * counts.getColumn(firstColumn + band)[firstRow + (channel & 1)];
       }
-      if (count > 0) {
-        addPoint(band, exposure, count);
+    }
+    for (int band = 0; band < BAND_COUNT; band++) {
+      if (outlierCounts[band] > 0) {
+        addPoint(band, band == Severity.STALLED ? recordCount : scoredCount, outlierCounts[band]);
       }
     }
   }
 
-  /** The ACKs of a direction's possible flows return in the other, and may be less certain. */
-  private static int selectChannel(LinkCounts counts, int link, int direction) {
-    return counts.getMultiplicity(link, 3 - direction) > counts.getMultiplicity(link, direction)
-        ? 3 - direction
-        : direction;
-  }
-
+  /** A front is short, and one of its first points dominates most links. */
   private void addPoint(int band, double exposure, double count) {
-    TreeMap<Double, Double> front = fronts.get(band);
-    Map.Entry<Double, Double> previous = front.floorEntry(exposure);
-    if (previous == null || previous.getValue() < count) {
-      front.tailMap(exposure).values().removeIf(otherCount -> otherCount <= count);
-      front.put(exposure, count);
+    List<Flows> front = fronts.get(band);
+    int index = 0;
+    while (index < front.size() && front.get(index).outlierCount() < count) {
+      index++;
+    }
+    if (index == front.size() || front.get(index).exposure() > exposure) {
+      front.add(index, new Flows(count, exposure));
+      int endIndex = index + 1;
+      if (endIndex < front.size() && front.get(endIndex).outlierCount() == count) {
+        front.remove(endIndex);
+      }
+      front.subList(0, index).removeIf(other -> other.exposure() >= exposure);
     }
   }
 }

@@ -8,11 +8,13 @@ import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.rounds.TraceSample;
 import io.waveline.fabric.Topology;
+import io.waveline.window.Parallelism;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The localizer's sparse tables of one window. A read of a link whose rows have not arrived is a
@@ -22,8 +24,11 @@ public final class FetchedLinks {
   private final FetchedIndex index;
   private final LinkCounts counts;
   private final LinkBaselines baselines;
+  private final Parallelism parallelism;
 
-  public FetchedLinks(Topology topology, boolean hasOpaqueFlows, TraceSample sample) {
+  public FetchedLinks(
+      Topology topology, boolean hasOpaqueFlows, TraceSample sample, Parallelism parallelism) {
+    this.parallelism = parallelism;
     index = new FetchedIndex(topology.getLinkCount());
     counts =
         LinkCounts.createEmpty(
@@ -68,13 +73,15 @@ public final class FetchedLinks {
     }
     counts.resizeTable(index.getSlotCount());
     baselines.resizeTable(index.getSlotCount());
-    for (int reply = 0; reply < readers.size(); reply++) {
-      int[] slots = slotsByReply.get(reply);
-      if (slots.length > 0) {
-        counts.readRows(readers.get(reply), slots);
-        baselines.readRows(readers.get(reply), slots[0], slots.length);
-      }
-    }
+    parallelism.forEachElement(
+        IntStream.range(0, readers.size()).boxed().toList(),
+        reply -> {
+          int[] slots = slotsByReply.get(reply);
+          if (slots.length > 0) {
+            counts.readRows(readers.get(reply), slots);
+            baselines.readRows(readers.get(reply), slots[0], slots.length);
+          }
+        });
   }
 
   /** Returns those of {@code links} whose rows have not arrived. */

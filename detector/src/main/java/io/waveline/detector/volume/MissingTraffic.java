@@ -63,6 +63,11 @@ public final class MissingTraffic implements FaultSource {
         .mapToInt(entry -> entry.getKey() >> 1);
   }
 
+  /** Returns the links with a drop, which each window compares with their parallel links. */
+  public IntStream listDroppedLinks() {
+    return drops.keySet().stream().mapToInt(directedLink -> directedLink >> 1);
+  }
+
   /** Renumbers the drops. Those of core links are forgotten unless {@code keepsPaths}. */
   public void changeTopology(TopologyChange change, boolean keepsPaths) {
     TopologyChange.replaceKeys(

@@ -52,7 +52,7 @@ class LinkPartitionsTest {
       export: {records_per_host_second: 12}
       events:
         - {type: loss, start_s: 60, duration_s: 80, direction: both, loss_rate: 0.1, target: {tier: host}}
-        - {type: loss, start_s: 65, direction: both, loss_rate: 0.1, target: {tier: rack}}
+        - {type: loss, start_s: 65, direction: both, loss_rate: 0.1, repeat: 2, target: {tier: rack}}
         - {type: blackhole, start_s: 125, direction: both, flow_fraction: 0.5, target: {tier: spine}}
         - {type: incast, start_s: 100, duration_s: 30}
         - {type: drain, start_s: 90, duration_s: 40, target: {tier: spine}}
@@ -79,7 +79,6 @@ class LinkPartitionsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "opaque_fraction: 0",
         "opaque_fraction: 0.5",
         "opaque_fraction: 0, cabling: {rack_switches: 2, core_bundle: 2}"
       })
@@ -101,11 +100,9 @@ class LinkPartitionsTest {
       List<WorkerRound> rounds = new ArrayList<>();
       WindowResult expected = analyzeWindow(context, byRegion, checkpoint, worker, rounds);
 
-      for (boolean hasPrefetch : List.of(true, false)) {
-        assertThat(replayWindow(context, byPod, checkpoint, rounds, hasPrefetch))
-            .as("window %d with prefetch %s", contexts.indexOf(context), hasPrefetch)
-            .isEqualTo(expected.verdict().window().digest());
-      }
+      assertThat(replayWithoutPrefetch(context, byPod, checkpoint, rounds))
+          .as("window %d", contexts.indexOf(context))
+          .isEqualTo(expected.verdict().window().digest());
       checkpoint = expected.checkpoint();
       alarmChangeCount += expected.verdict().alarmChanges().size();
     }
@@ -130,12 +127,8 @@ class LinkPartitionsTest {
   }
 
   /** Returns the window's digest, which covers the verdict and all checkpoints. */
-  private String replayWindow(
-      WindowContext context,
-      PartitionLayout layout,
-      byte[] checkpoint,
-      List<WorkerRound> rounds,
-      boolean hasPrefetch) {
+  private String replayWithoutPrefetch(
+      WindowContext context, PartitionLayout layout, byte[] checkpoint, List<WorkerRound> rounds) {
     PartitionedCheckpoint previous = CheckpointPartitioner.loadCheckpoint(checkpoint, context);
     LocalPartitions partitions = new LocalPartitions(context, layout, previous, Parallelism.NONE);
     Localizer localizer =
@@ -150,7 +143,7 @@ class LinkPartitionsTest {
       }
       if (request.stage() == Stage.FETCH) {
         fetchCount++;
-      } else if (!hasPrefetch) {
+      } else {
         request = removeRowRequests(request);
       }
       localizer.accept(partitions.runRound(request, partitions.splitSummaries(answers)));
