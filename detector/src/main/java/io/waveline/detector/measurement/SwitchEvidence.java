@@ -209,6 +209,16 @@ public final class SwitchEvidence {
     return (isUnusedLink(link, topology) && ports.isOutOfService(link)) || cables.isVacated(link);
   }
 
+  /** Returns whether a port of {@code link} is down or out of its bundle, and carries nothing. */
+  public boolean hasPortOutOfService(int link, Topology topology) {
+    return !isContradicted(link, topology) && ports.isOutOfService(link);
+  }
+
+  /** Returns whether a port of {@code link} has come back into service after {@code timeMs}. */
+  public boolean hasPortReturnedSince(int link, Topology topology, long timeMs) {
+    return !isContradicted(link, topology) && ports.hasReturnedSince(link, timeMs);
+  }
+
   /**
    * Returns whether {@code link} has over half of its usual flows just after a sample in which its
    * port was down.
@@ -344,10 +354,14 @@ public final class SwitchEvidence {
   }
 
   private LinkPorts describePortsSince(int link, Topology topology, long sinceMs) {
-    return contradictedSwitches.contains(topology.getSourceDevice(2 * link))
-            || contradictedSwitches.contains(topology.getTargetDevice(2 * link))
+    return isContradicted(link, topology)
         ? LinkPorts.UNKNOWN
         : ports.describeLink(link, topology, sinceMs);
+  }
+
+  private boolean isContradicted(int link, Topology topology) {
+    return contradictedSwitches.contains(topology.getSourceDevice(2 * link))
+        || contradictedSwitches.contains(topology.getTargetDevice(2 * link));
   }
 
   /** A host that is off may keep its port up at a lower speed. */

@@ -164,7 +164,7 @@ public final class PortMonitor {
       fullSpeedReadings[port] = entry.reading();
       if (!reportedPorts.get(port)) {
         trackedPorts.remove(port);
-        statusCheck.removePort(port);
+        statusCheck.addWorkingPort(port, endMs);
       }
     }
     trackedPorts
@@ -217,6 +217,14 @@ public final class PortMonitor {
   /** Returns whether a port of {@code link} is down or out of its bundle, and carries nothing. */
   public boolean isOutOfService(int link) {
     return statusCheck.isOutOfService(2 * link) || statusCheck.isOutOfService(2 * link + 1);
+  }
+
+  /**
+   * Returns whether a port of {@code link} was out of service until after {@code timeMs}, and both
+   * work now.
+   */
+  public boolean hasReturnedSince(int link, long timeMs) {
+    return statusCheck.hasReturnedSince(link, timeMs);
   }
 
   /** Returns the times of the recent samples in which a port of {@code link} was down. */

@@ -7,6 +7,7 @@ import io.waveline.flow.InterfaceCounters;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks the status of each port that states to be down or out of its bundle against the port's own
@@ -56,16 +57,23 @@ final class StatusCheck {
     }
   }
 
+  /**
+   * A port was out of service until {@code timeMs}, and has stated to work until {@code latestMs}.
+   */
+  private record Return(long timeMs, long latestMs) {}
+
   private final Map<Integer, Series> seriesByPort = new TreeMap<>();
+  private final Map<Integer, Return> returnsByPort = new TreeMap<>();
 
   /**
    * Adds {@code reading}, and returns it with the status of a working port if its own is refuted.
    */
   PortReading checkReading(PortReading reading) {
     if (reading.isInService()) {
-      removePort(reading.port());
+      addWorkingPort(reading.port(), reading.timeMs());
       return reading;
     }
+    returnsByPort.remove(reading.port());
     InterfaceCounters counters = reading.counters();
     Series sample =
         new Series(
@@ -82,13 +90,27 @@ final class StatusCheck {
         : reading;
   }
 
-  /** Ends the series of a port that states to be in service. */
-  void removePort(int port) {
+  /** Ends the series of a port that states to be in service at {@code timeMs}. */
+  void addWorkingPort(int port, long timeMs) {
+    if (isOutOfService(port)) {
+      returnsByPort.put(port, new Return(timeMs, timeMs));
+    }
+    returnsByPort.computeIfPresent(port, (_, former) -> new Return(former.timeMs, timeMs));
     seriesByPort.remove(port);
+  }
+
+  boolean hasReturnedSince(int link, long timeMs) {
+    return IntStream.of(2 * link, 2 * link + 1).noneMatch(seriesByPort::containsKey)
+        && Stream.of(2 * link, 2 * link + 1)
+            .map(returnsByPort::get)
+            .anyMatch(entry -> entry != null && entry.timeMs > timeMs);
   }
 
   /** A refuted status stays refuted through a gap in the samples. */
   void removeExpiredSeries(long nowMs) {
+    returnsByPort
+        .values()
+        .removeIf(entry -> nowMs - entry.latestMs > PortMonitor.MAX_SAMPLE_AGE_MS);
     seriesByPort
         .values()
         .removeIf(
@@ -112,6 +134,7 @@ final class StatusCheck {
 
   void copySeries(StatusCheck source, TopologyChange change) {
     seriesByPort.putAll(TopologyChange.mapKeys(source.seriesByPort, change::mapDirectedLink));
+    returnsByPort.putAll(TopologyChange.mapKeys(source.returnsByPort, change::mapDirectedLink));
   }
 
   void writeTo(BinaryWriter writer) {
@@ -123,6 +146,13 @@ final class StatusCheck {
           writer.writeVarLong(series.timeMs).writeLong(series.octetCount);
           writer.writeVarLong(series.busyIntervalCount).writeBoolean(series.isIdle);
         });
+    writer.writeList(
+        returnsByPort.entrySet(),
+        (entry, _) ->
+            writer
+                .writeVarLong(entry.getKey())
+                .writeVarLong(entry.getValue().timeMs)
+                .writeVarLong(entry.getValue().latestMs));
   }
 
   void readSeries(BinaryReader reader) {
@@ -135,6 +165,10 @@ final class StatusCheck {
               reader.readLong(),
               reader.readVarInt(),
               reader.readBoolean()));
+    }
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      returnsByPort.put(
+          reader.readVarInt(), new Return(reader.readVarLong(), reader.readVarLong()));
     }
   }
 }
