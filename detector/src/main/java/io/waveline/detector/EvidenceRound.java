@@ -99,15 +99,19 @@ final class EvidenceRound implements DetectorRound {
 
   private LinkSelection selectRows() {
     PreparedWindow prepared = counted.prepared();
+    BitSet opaqueSwitches = state.exports().findDistrustedSwitches();
+    state.watchlist().ports.findContradictedSwitches().keySet().forEach(opaqueSwitches::set);
     return new LinkSelection(counted.getTopology())
         .addNeighborhoods(candidateLinks.stream())
         .addNeighborhoods(
             observation.scans().droppedDirectedLinks().stream().map(link -> link >> 1))
+        .addNeighborhoods(state.watchlist().switches.listDroppedLinks())
         .addParallelLinks(prepared.links().comparedLinks().stream())
         .addLinks(observation.maskedLinks().stream())
         .addLinks(prepared.listSlowHostLinks().stream())
         .addLinks(state.attachments().listReadLinks(counted.statistics()))
         .addLinks(headers.listCrossedLinks())
+        .addLinks(state.watchlist().switches.listReadLinks(counted.context(), opaqueSwitches))
         .addLinks(scope.getDrains().listObservedLinks(counted.getTopology()));
   }
 

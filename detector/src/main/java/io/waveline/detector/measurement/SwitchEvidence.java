@@ -28,6 +28,7 @@ import io.waveline.detector.volume.ControlLinks;
 import io.waveline.detector.volume.MissingTraffic;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.InterfaceCounters;
+import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
 import java.util.BitSet;
@@ -153,6 +154,20 @@ public final class SwitchEvidence {
             lowLoadStartsMs.keySet().stream().mapToInt(Integer::intValue),
             sources.stream().flatMapToInt(FaultSource::listSuspectedLinks)),
         ports.listTrackedLinks());
+  }
+
+  /**
+   * Returns the further links that {@link #advanceWindow} reads, whatever the window's samples are.
+   */
+  public IntStream listReadLinks(WindowContext context, BitSet opaqueSwitches) {
+    return IntStream.concat(
+        ports.listCheckedLinks(context.topology()),
+        headers.listRetainedLinks(context, opaqueSwitches));
+  }
+
+  /** See {@link MissingTraffic#listDroppedLinks}. */
+  public IntStream listDroppedLinks() {
+    return missingTraffic.listDroppedLinks();
   }
 
   public void advanceWindow(

@@ -307,6 +307,11 @@ public final class PortMonitor {
         && isBelowInventorySpeed(reading, topology);
   }
 
+  /** Returns the links whose loads the next {@link #advanceWindow} checks in rotation. */
+  public IntStream listCheckedLinks(Topology topology) {
+    return fullSpeedReadings.length == 0 ? IntStream.empty() : loadCheck.listNextLinks(topology);
+  }
+
   /** Returns the links for which {@link #describeLink} has any samples. */
   public IntStream listTrackedLinks() {
     return trackedPorts.keySet().stream().mapToInt(port -> port >> 1).distinct();
