@@ -112,7 +112,12 @@ class ConsoleTest {
       cluster.publishAdvisory(3, false);
       browser.refreshPage();
       browser.waitForText("State\nSuperseded", "superseded: recovered");
+      cluster.recordTiming(3, "routes", 1_250, "route feed <b>east</b>");
       browser.sendKeys(By.linkText("Health"), Keys.ENTER);
+      browser.waitForText("Headroom\n75.0%", "routes 1.25 s for route feed <b>east</b>");
+      assertThat(cluster.get("/metrics").body())
+          .contains(
+              "waveline_headroom_ratio 0.75", "waveline_stage_seconds_total{stage=\"routes\"} 1.25");
       browser.waitForText(
           "Exporters reporting\n2", "leader", "alive", "never changes its sequence number");
       cluster.publishWindow(4, createCongestion(0.97));

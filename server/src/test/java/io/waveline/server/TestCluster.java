@@ -3,6 +3,8 @@ package io.waveline.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.waveline.cluster.timing.Timing.WindowTiming;
+import io.waveline.cluster.timing.Timing.Stage;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
@@ -223,6 +225,21 @@ public final class TestCluster implements AutoCloseable {
   public void publishWindow(int windowIndex, Details details, AlarmChange... changes)
       throws Exception {
     commitWindow(windowIndex, details, List.of(), changes);
+  }
+
+  /** Records that a published window took {@code durationMs}, all of it in {@code stage}. */
+  void recordTiming(int windowIndex, String stage, long durationMs, String waitedFor)
+      throws Exception {
+    Command command =
+        new Command.RecordTiming(
+            WindowTiming.newBuilder()
+                .setStartMs(firstWindowMs + windowIndex * Windows.LENGTH_MS)
+                .setStepMs(durationMs)
+                .addStages(
+                    Stage.newBuilder().setName(stage).setDurationMs(durationMs).setWaitedFor(waitedFor))
+                .build());
+    NodeAccess node = servers.get(waitForLeader()).getNode();
+    waitUntil(() -> node.commit(command));
   }
 
   /** Raises an advisory about host h1 and its link, or supersedes it. */

@@ -18,6 +18,7 @@ import {
 } from "./format.js";
 import { createPagedTable, createTable } from "./tables.js";
 import { addSelectedTime, getSelectedMs } from "./time.js";
+import { loadTimings } from "./timings.js";
 
 /** @type {Record<string, string>} */
 const EXPORTER_PROBLEMS = {
@@ -52,6 +53,7 @@ export async function renderHealth(_parameters, cluster) {
           "The exporters' state is unknown, because no recent window is published.",
         )
       : await loadExporterHealth(isPast ? String(monitoring.window_start_ms) : "latest"),
+    await loadTimings(cluster),
     createSection(
       `Analyzers of cluster ${cluster.cluster_id}${isPast ? ", at present" : ""}`,
       createNote(
