@@ -117,7 +117,8 @@ class ConsoleTest {
       browser.waitForText("Headroom\n75.0%", "routes 1.25 s for route feed <b>east</b>");
       assertThat(cluster.get("/metrics").body())
           .contains(
-              "waveline_headroom_ratio 0.75", "waveline_stage_seconds_total{stage=\"routes\"} 1.25");
+              "waveline_headroom_ratio 0.75",
+              "waveline_stage_seconds_total{stage=\"routes\"} 1.25");
       browser.waitForText(
           "Exporters reporting\n2", "leader", "alive", "never changes its sequence number");
       cluster.publishWindow(4, createCongestion(0.97));

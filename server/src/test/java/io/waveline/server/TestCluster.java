@@ -3,11 +3,11 @@ package io.waveline.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.waveline.cluster.timing.Timing.WindowTiming;
-import io.waveline.cluster.timing.Timing.Stage;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
+import io.waveline.cluster.timing.Timing.Stage;
+import io.waveline.cluster.timing.Timing.WindowTiming;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Json;
@@ -236,7 +236,10 @@ public final class TestCluster implements AutoCloseable {
                 .setStartMs(firstWindowMs + windowIndex * Windows.LENGTH_MS)
                 .setStepMs(durationMs)
                 .addStages(
-                    Stage.newBuilder().setName(stage).setDurationMs(durationMs).setWaitedFor(waitedFor))
+                    Stage.newBuilder()
+                        .setName(stage)
+                        .setDurationMs(durationMs)
+                        .setWaitedFor(waitedFor))
                 .build());
     NodeAccess node = servers.get(waitForLeader()).getNode();
     waitUntil(() -> node.commit(command));

@@ -1,10 +1,14 @@
 package io.waveline.cluster.pipeline.localizer;
 
+import io.waveline.cluster.pipeline.node.StepExecutor;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.cluster.pipeline.tree.TreeNode;
-import java.util.ArrayList;
+import io.waveline.detector.step.Summaries;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first round of one window. Owners send nearly all of their counts when the window's routes
@@ -12,15 +16,18 @@ import java.util.function.Consumer;
  * of late messages.
  */
 final class CountRound {
+  private final StepExecutor executor;
   private final TreeNode root;
   private final long attempt;
   private final long windowStartMs;
-  private final List<byte[]> summaries = new ArrayList<>();
-  private Consumer<List<byte[]>> onSummaries = _ -> {};
+  private List<byte[]> partialSummaries = List.of();
+  private List<byte[]> querySummaries = List.of();
+  private @Nullable Consumer<List<byte[]>> onSummaries;
   private int pendingRequestCount = 1;
   private boolean hasRequestedPartialCounts;
 
-  CountRound(TreeNode root, long attempt, long windowStartMs) {
+  CountRound(StepExecutor executor, TreeNode root, long attempt, long windowStartMs) {
+    this.executor = executor;
     this.root = root;
     this.attempt = attempt;
     this.windowStartMs = windowStartMs;
@@ -33,22 +40,43 @@ final class CountRound {
     }
     hasRequestedPartialCounts = true;
     pendingRequestCount++;
-    root.executeRequest(
+    root.gatherResults(
         TreeRequest.withoutQuery(TreeRequest.Type.PARTIAL_COUNTS, attempt, windowStartMs),
-        answer ->
-            answer.ifPresent(
-                summary -> addSummaries(summary.length == 0 ? List.of() : List.of(summary))));
+        answer -> answer.ifPresent(this::acceptPartialSummaries));
   }
 
   void sendQuery(TreeRequest query, Consumer<List<byte[]>> callback) {
     onSummaries = callback;
-    root.gatherResults(query, answer -> answer.ifPresent(this::addSummaries));
+    root.gatherResults(
+        query,
+        answer ->
+            answer.ifPresent(
+                summaries -> {
+                  querySummaries = summaries;
+                  finishRequest();
+                }));
   }
 
-  private void addSummaries(List<byte[]> answers) {
-    summaries.addAll(answers);
+  /**
+   * Merging them spares the step some reading, but takes one thread longer than that reading takes
+   * all threads. So the step never waits for the merge.
+   */
+  private void acceptPartialSummaries(List<byte[]> summaries) {
+    partialSummaries = summaries;
+    if (onSummaries == null && summaries.size() > 1) {
+      executor.offload(
+          attempt,
+          windowStartMs,
+          () -> Summaries.merge(summaries),
+          merged -> partialSummaries = List.of(merged));
+    }
+    finishRequest();
+  }
+
+  private void finishRequest() {
     if (--pendingRequestCount == 0) {
-      onSummaries.accept(summaries);
+      Objects.requireNonNull(onSummaries)
+          .accept(Stream.concat(partialSummaries.stream(), querySummaries.stream()).toList());
     }
   }
 }

@@ -64,8 +64,8 @@ final class StepRunner {
 
   private @Nullable WindowContext nextContext;
 
-  /** False while the window of the cluster's first step is unknown, which is until it freezes. */
-  private boolean hasFirstWindow = true;
+  /** The argument of {@link #prepareFirstWindow}, or {@code NO_WINDOW}. */
+  private long firstWindowMs = ClusterState.NO_WINDOW;
 
   /** The next step, once it has decoded its checkpoint. That does not wait for the freeze. */
   private @Nullable InProcessStep preparedStep;
@@ -114,7 +114,6 @@ final class StepRunner {
   void start() {
     CommittedWindow last = services.state().getLastWindow();
     if (last == null) {
-      hasFirstWindow = false;
       nextCheckpoint = new byte[0];
       nextInput.setContent(SegmentContent.of(List.of(Compression.compress(nextCheckpoint))));
       return;
@@ -139,12 +138,21 @@ final class StepRunner {
         && !(awaitingSummary && root.isAwaitingChildAnswer());
   }
 
+  /**
+   * Starts the work on the cluster's first window, which may be replaced by an earlier one until it
+   * freezes. That takes a new runner.
+   */
+  void prepareFirstWindow(long startMs) {
+    firstWindowMs = startMs;
+    loadNextContext(startMs);
+  }
+
+  long getFirstWindowMs() {
+    return firstWindowMs;
+  }
+
   void addWindow(WindowCommit window) {
     queue.add(window);
-    if (!hasFirstWindow) {
-      hasFirstWindow = true;
-      loadNextContext(window.getStartMs());
-    }
     startNextStep();
   }
 
@@ -247,7 +255,7 @@ final class StepRunner {
   private void announceModel(long startMs, byte[] model) {
     if (startMs > announcedWindowMs
         && !services.state().getSkippedWindows().isSkipExpected(startMs)
-        && mayWorkAhead.getAsBoolean()) {
+        && (startMs == firstWindowMs || mayWorkAhead.getAsBoolean())) {
       announcedWindowMs = startMs;
       root.executeRequest(
           new TreeRequest(TreeRequest.Type.MODEL, attempt, startMs, model), _ -> {});
@@ -280,13 +288,18 @@ final class StepRunner {
   }
 
   private void requestPartialCounts(long startMs) {
-    if (requestsPartialCounts && announcedWindowMs >= startMs && !isSkipped(startMs)) {
+    // Owners send these counts once in an attempt, so another runner would never get them.
+    if (requestsPartialCounts
+        && startMs != firstWindowMs
+        && announcedWindowMs >= startMs
+        && !isSkipped(startMs)) {
       getCountRound(startMs).requestPartialCounts();
     }
   }
 
   private CountRound getCountRound(long startMs) {
-    return countRounds.computeIfAbsent(startMs, _ -> new CountRound(root, attempt, startMs));
+    return countRounds.computeIfAbsent(
+        startMs, _ -> new CountRound(services.stepExecutor(), root, attempt, startMs));
   }
 
   /** Starts the step of the oldest frozen window, if it has all of its inputs. */

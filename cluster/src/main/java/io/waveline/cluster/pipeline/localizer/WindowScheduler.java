@@ -292,11 +292,10 @@ public final class WindowScheduler {
     if (!closed && openWindowMs < state.getNextWindowStartMs()) {
       // The prepared step is that of a gap's first window.
       openWindowMs = state.getNextWindowStartMs();
-      steps.close();
-      steps =
-          new StepRunner(
-              services, root, assignment, loads, watchdog, horizons, () -> !followsFailedAttempt());
-      steps.start();
+      restartSteps();
+    }
+    if (!closed && openWindowMs == NO_WINDOW) {
+      prepareFirstWindow(findOpenWindowMs());
     }
     arrivals.recordRoutes();
     skipper.measureServiceTime();
@@ -339,6 +338,24 @@ public final class WindowScheduler {
     }
     if (!frozenWindows.isEmpty()) {
       frozenWindows.getFirst().setNext();
+    }
+  }
+
+  private void restartSteps() {
+    steps.close();
+    steps =
+        new StepRunner(
+            services, root, assignment, loads, watchdog, horizons, () -> !followsFailedAttempt());
+    steps.start();
+  }
+
+  /** Compiles the routes and counts the records while the first window still waits for senders. */
+  private void prepareFirstWindow(long startMs) {
+    if (startMs != NO_WINDOW && startMs != steps.getFirstWindowMs()) {
+      if (steps.getFirstWindowMs() != NO_WINDOW) {
+        restartSteps();
+      }
+      steps.prepareFirstWindow(startMs);
     }
   }
 

@@ -165,7 +165,10 @@ public final class LocalAnalyses {
             expectedBytes,
             topology == null ? 0 : topology.getLinkCount(),
             costs.estimateWorkMs(expectedBytes));
-    long[] loads = new long[Math.clamp(workerCount, 1, maxWorkerCount)];
+    // The cluster's first window starts with its first batch, and has no predecessor's size.
+    boolean isSizeKnown = services.state().getLastWindow() != null;
+    long[] loads =
+        new long[isSizeKnown ? Math.clamp(workerCount, 1, maxWorkerCount) : maxWorkerCount];
     Map<Integer, Integer> workerIndexByShard = new HashMap<>();
     for (int shard : ownedShards) {
       int worker =

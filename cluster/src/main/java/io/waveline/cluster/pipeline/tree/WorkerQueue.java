@@ -99,9 +99,15 @@ final class WorkerQueue {
     startTask();
   }
 
-  /** Requires the complete context. */
+  /**
+   * Requires the complete context. A partial summary that has not been started is left empty, so
+   * that the other workers' counts are merged and sent while this one finishes.
+   */
   void answerQuery(byte[] query, Consumer<List<byte[]>> callback) {
     long requestAttempt = attempt.getAsLong();
+    while (!queried && !requests.isEmpty()) {
+      requests.remove().callback.accept(List.of());
+    }
     queried = true;
     requests.add(new Request(target -> target.answerQuery(requestAttempt, query), callback));
     startTask();
