@@ -51,6 +51,7 @@ interface AdvisoryEvent extends FeedEvent {
   id: string;
   links: string[];
   cause: "host_or_link" | "link_set" | "switch" | "incomplete_window" | "suspected_fault";
+  confirmed?: true;
   device?: string;
   summary?: string;
 }

@@ -112,9 +112,9 @@ class ConsoleInvestigationTest {
         .containsExactly("Device agg1", "Pod of agg0", "Device tor2");
     assertThat(listCells("Open advisories", "Advisory")).containsExactly("A2", "A3", "A1");
     assertThat(listCells("Open advisories", "Certainty").get(1)).isEqualTo("not measured");
-    assertThat(listCells("Open alarms", "Certainty"))
-        .hasSize(3)
-        .allMatch(cell -> cell.matches("[\\d.]+% to [\\d.]+%"));
+    assertThat(listCells("Open alarms", "Certainty")).hasSize(3).containsOnly("See its tests");
+    assertThat(listCells("Open advisories", "Certainty").getFirst())
+        .matches("[\\d.]+% to [\\d.]+%");
     assertThat(browser.findElements(By.className("tile")))
         .map(tile -> tile.getDomAttribute("title"))
         .containsExactly(

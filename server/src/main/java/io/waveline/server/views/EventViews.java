@@ -34,7 +34,8 @@ public final class EventViews {
    *
    * @param locations the event's links whose ids are still in the inventory; truncated
    * @param url the console's page with the evidence
-   * @param precision absent if too few events of its kind were measured
+   * @param precision only of an unconfirmed advisory, and absent if too few of its kind were
+   *     measured
    */
   public record Description(
       String headline, List<LinkView> locations, String url, @Nullable Precision precision) {}
@@ -133,7 +134,7 @@ public final class EventViews {
             + URLEncoder.encode(alarm.link(), StandardCharsets.UTF_8)
             + "&sequence="
             + requireNonNullElse(alarm.supersedes(), alarm.sequence()),
-        Precision.findPrecision(alarm));
+        /* precision= */ null);
   }
 
   private Description describeAdvisory(AdvisoryEvent advisory, List<LinkView> locations) {

@@ -63,18 +63,24 @@ export const describeDrainSafety = (safe) =>
 /** @type {(event: FeedEvent) => string} */
 export const formatSymptom = (event) => SYMPTOMS[event.symptom ?? ""] ?? "Slow flows";
 
-/** @type {(event: FeedEvent) => Content} */
-export const describePrecision = ({ precision }) =>
-  precision === undefined
+/** @type {(event: AlarmEvent | AdvisoryEvent) => Content} */
+export function describePrecision(event) {
+  if ("link" in event) {
+    const url = getPageUrl("link", { id: event.link, sequence: String(event.sequence) });
+    return createElement("a", { href: url }, "See its tests");
+  }
+  if (event.confirmed) return "Confirmed";
+  return event.precision === undefined
     ? createText("muted", "not measured")
-    : [precision.at_40_faults, precision.at_150_faults]
+    : [event.precision.at_40_faults, event.precision.at_150_faults]
         .map((share) => PRECISION_FORMAT.format(share))
         .join(" to ");
+}
 
 /** @type {() => HTMLElement} */
 const createPrecisionNote = () =>
   createNote(
-    "Certainty is the share of such events that had a link fault in simulations, for a fabric with 40 to 150 faults a week.",
+    "Certainty is the share of such advisories that had a link fault in simulations, for a fabric with 40 to 150 faults a week. Alarms and confirmed advisories state the tests that they have passed.",
   );
 
 /** @type {(event: FeedEvent) => string} */
