@@ -1,6 +1,5 @@
 package io.waveline.detector.rounds;
 
-import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -12,15 +11,15 @@ public final class FetchedIndex implements LinkIndex {
   private static final int EMPTY_SLOT = 0;
   private static final int PAGE_SHIFT = 6;
   private static final int PAGE_MASK = (1 << PAGE_SHIFT) - 1;
-  private static final int[] EMPTY_PAGE = new int[1 << PAGE_SHIFT];
 
+  /** A page without links is null. */
   private final int[][] slotsByPage;
+
   private final BitSet missedLinks = new BitSet();
   private int slotCount = EMPTY_SLOT + 1;
 
   public FetchedIndex(int linkCount) {
     slotsByPage = new int[(linkCount >> PAGE_SHIFT) + 1][];
-    Arrays.fill(slotsByPage, EMPTY_PAGE);
   }
 
   @Override
@@ -42,8 +41,8 @@ public final class FetchedIndex implements LinkIndex {
 
   /** Gives {@code link} the next slot, and returns that. */
   public int addLink(int link) {
-    if (slotsByPage[link >> PAGE_SHIFT] == EMPTY_PAGE) {
-      slotsByPage[link >> PAGE_SHIFT] = new int[EMPTY_PAGE.length];
+    if (slotsByPage[link >> PAGE_SHIFT] == null) {
+      slotsByPage[link >> PAGE_SHIFT] = new int[1 << PAGE_SHIFT];
     }
     slotsByPage[link >> PAGE_SHIFT][link & PAGE_MASK] = slotCount;
     return slotCount++;
@@ -58,6 +57,7 @@ public final class FetchedIndex implements LinkIndex {
   }
 
   private int findSlot(int link) {
-    return slotsByPage[link >> PAGE_SHIFT][link & PAGE_MASK];
+    int[] page = slotsByPage[link >> PAGE_SHIFT];
+    return page == null ? EMPTY_SLOT : page[link & PAGE_MASK];
   }
 }

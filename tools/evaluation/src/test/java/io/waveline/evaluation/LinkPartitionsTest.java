@@ -44,19 +44,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * a query, a verdict or a checkpoint.
  */
 class LinkPartitionsTest {
-  private static final String SCENARIO =
-      """
-      version: 1
-      duration_s: 180
-      fabric: {regions: 2, pods_per_region: 3, racks_per_pod: 3, hosts_per_rack: 4, planes: 2, spines_per_plane: 2, %s}
-      export: {records_per_host_second: 12}
-      events:
-        - {type: loss, start_s: 60, duration_s: 80, direction: both, loss_rate: 0.1, target: {tier: host}}
-        - {type: loss, start_s: 65, direction: both, loss_rate: 0.1, repeat: 2, target: {tier: rack}}
-        - {type: blackhole, start_s: 125, direction: both, flow_fraction: 0.5, target: {tier: spine}}
-        - {type: incast, start_s: 100, duration_s: 30}
-        - {type: drain, start_s: 90, duration_s: 40, target: {tier: spine}}
-      """;
 
   /**
    * The first host is missing from the inventory between these windows, which renumbers all links.
@@ -84,7 +71,7 @@ class LinkPartitionsTest {
       })
   void resultsDependOnNeitherPartitionsNorPrefetch(String fabricOptions) throws IOException {
     Path scenario =
-        Files.writeString(directory.resolve("scenario.yaml"), SCENARIO.formatted(fabricOptions));
+        Files.writeString(directory.resolve("scenario.yaml"), formatScenario(fabricOptions));
     Simulation simulation = new Simulation(ScenarioLoader.load(scenario.toString(), 1, Map.of()));
     Map<Long, BinaryWriter> batches = SimulatedBatches.readBatches(simulation);
     byte[] checkpoint = {};
@@ -109,6 +96,22 @@ class LinkPartitionsTest {
 
     assertThat(alarmChangeCount).isGreaterThanOrEqualTo(2);
     assertThat(fetchCount).isGreaterThanOrEqualTo(contexts.size());
+  }
+
+  private static String formatScenario(String fabricOptions) {
+    return """
+      version: 1
+      duration_s: 180
+      fabric: {regions: 2, pods_per_region: 3, racks_per_pod: 3, hosts_per_rack: 4, planes: 2, spines_per_plane: 2, %s}
+      export: {records_per_host_second: 12}
+      events:
+        - {type: loss, start_s: 60, duration_s: 80, direction: both, loss_rate: 0.1, target: {tier: host}}
+        - {type: loss, start_s: 65, direction: both, loss_rate: 0.1, repeat: 2, target: {tier: rack}}
+        - {type: blackhole, start_s: 125, direction: both, flow_fraction: 0.5, target: {tier: spine}}
+        - {type: incast, start_s: 100, duration_s: 30}
+        - {type: drain, start_s: 90, duration_s: 40, target: {tier: spine}}
+      """
+        .formatted(fabricOptions);
   }
 
   private static WindowResult analyzeWindow(
