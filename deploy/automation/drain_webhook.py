@@ -104,12 +104,19 @@ class Automation:
         if drain["state"] == "granted":
             if time.time() + COMMAND_TIMEOUT_S < drain["expires_ms"] / 1000:
                 run_command(self.options.drain_command, drain)
+                self.report_state(drain, "drained")
         elif drain["state"] == "drained" and outcome.get("undo_advised"):
             logging.info("%s: %s", drain["link"], outcome["summary"])
             run_command(self.options.undrain_command, drain)
+            self.report_state(drain, "returned")
         elif not outcome.get("undo_advised") and self.is_still_faulty(drain):
             # The request for an alarm that was raised while this drain was open has been refused.
             self.request_drain(f"still-faulty-{drain['offset']}", drain["link"], "still faulty")
+
+    def report_state(self, drain: dict[str, Any], state: str) -> None:
+        """No route shows the state of a bundle's member or of a host's cable."""
+        response = json.loads(self.call_api(f"drains/{drain['id']}/state", {"state": state}, "PUT"))
+        logging.info("%s: %s", drain["link"], response.get("error", f"reported as {state}"))
 
     def is_still_faulty(self, drain: dict[str, Any]) -> bool:
         """The state is final, so the link may have been repaired since."""
@@ -121,13 +128,16 @@ class Automation:
     def fetch_lines(self, path: str) -> list[dict[str, Any]]:
         return [json.loads(line) for line in self.call_api(path).splitlines()]
 
-    def call_api(self, path: str, body: dict[str, str] | None = None) -> str:
+    def call_api(
+        self, path: str, body: dict[str, str] | None = None, method: str | None = None
+    ) -> str:
         """Tries the analyzers in turn, and returns the body of a success or of a refusal."""
         content = None if body is None else json.dumps(body).encode()
         deadline_s = time.monotonic() + RETRY_TIMEOUT_S
         urls = itertools.cycle(self.options.cluster.split(","))
         while time.monotonic() < deadline_s:
-            request = urllib.request.Request(f"{next(urls)}/api/v1/{path}", content, self.headers)
+            url = f"{next(urls)}/api/v1/{path}"
+            request = urllib.request.Request(url, content, self.headers, method=method)
             try:
                 with self.opener.open(request, timeout=REQUEST_TIMEOUT_S) as response:
                     return str(response.read().decode())

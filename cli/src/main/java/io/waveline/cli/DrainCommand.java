@@ -63,6 +63,22 @@ final class DrainCommand {
   }
 
   @Command(
+      name = "report",
+      description = "Reports that you have drained a granted link, or returned it to service.")
+  void reportState(
+      @Parameters(paramLabel = "ID", description = "The drain's id, as 'drain list' prints it.")
+          String id,
+      @Parameters(paramLabel = "STATE", description = "'drained' or 'returned'.") String state,
+      @Mixin ClusterOptions cluster,
+      @Mixin OutputOptions output)
+      throws IOException {
+    try (ClusterClient client = cluster.openClient(Permission.WRITE)) {
+      String path = DrainEndpoints.PATH + "/" + ApiPaths.encodeText(id) + "/state";
+      printDrains(List.of(sendJson(client, "PUT", path, Map.of("state", state))), output);
+    }
+  }
+
+  @Command(
       name = "release",
       description = "Ends a drain whose link is in service, or stays out of service for good.")
   void releaseDrain(

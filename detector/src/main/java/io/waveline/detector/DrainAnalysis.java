@@ -127,7 +127,8 @@ public final class DrainAnalysis {
                   observation,
                   lifecycle,
                   inputs,
-                  cables,
+                  window.statistics(),
+                  watchlist.switches,
                   link -> getOnsetMs(watchlist, link),
                   result.details().links(),
                   findConfirmedLinks(result)));

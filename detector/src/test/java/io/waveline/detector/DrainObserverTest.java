@@ -2,7 +2,6 @@ package io.waveline.detector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.step.InProcessStep;
 import io.waveline.drain.state.Drain;
 import io.waveline.drain.state.Drain.Result;
@@ -18,19 +17,27 @@ import io.waveline.window.WindowMaintenance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs drains through the detector, on flow records. */
 @Tag("integration")
 @Execution(ExecutionMode.CONCURRENT)
 final class DrainObserverTest {
-  private static final int HEALTHY_WINDOW_COUNT = 14;
+  private static final int HEALTHY_WINDOW_COUNT = 18;
   private static final String LINK = TestFabric.getUplinkId(1, 2);
+
+  /** What states the service of a cable whose records cannot show it. */
+  private enum Source {
+    PORT_STATUS,
+    HOLDER
+  }
 
   private final List<DrainProgress> drains = new ArrayList<>();
   private List<DrainObservation> observations = List.of();
@@ -302,6 +309,7 @@ final class DrainObserverTest {
   @Test
   void takesNoBlackholeTowardTheSwitchForADrain() {
     RedundantFabric fabric = new RedundantFabric(1);
+    fabric.sendsPortStatus = true;
     fabric.workerCount = 2;
     fabric.streamedWindows.stepListener = this::advanceDrains;
     Consumer<RedundantFabric.Flow> fault = RedundantFabric.blockLink("h7-1 up");
@@ -321,18 +329,20 @@ final class DrainObserverTest {
   }
 
   @Test
-  void seesTheReturnOfABlackholeThatGetsOnlyAnAdvisory() {
+  void seesTheReturnOfAPartialBlackhole() {
     RedundantFabric fabric = new RedundantFabric(1);
+    fabric.sendsPortStatus = true;
     Consumer<RedundantFabric.Flow> fault = RedundantFabric.blockLink("h7-1 up");
     DrainProgress drain = requestAfterAlarm(fabric, fault, "h7-1");
     fabric.runWindows(4, fault).downLinks.add("h7-1");
     fabric.runWindows(30, RedundantFabric.HEALTHY).downLinks.clear();
     assertThat(drain.getState()).isEqualTo(State.DRAINED);
 
-    // Only a third of the flows toward the cable stall, which raises no alarm.
+    // Only a third of the flows toward the cable stall.
     fabric.runWindows(14, fault.andThen(flow -> flow.isStalled &= flow.key.sourcePort() % 3 == 0));
 
-    assertThat(fabric.listAlarmChanges()).containsExactly("h7-1 raised", "h7-1 DRAINED");
+    assertThat(fabric.listAlarmChanges())
+        .containsExactly("h7-1 raised", "h7-1 DRAINED", "h7-1 raised");
     assertThat(drain.getState()).isEqualTo(State.STILL_FAULTY);
   }
 
@@ -377,22 +387,29 @@ final class DrainObserverTest {
     assertThat(drain.getState()).as("state of a standby").isEqualTo(State.GRANTED);
   }
 
-  @Test
-  @ExpectedFailure(bug = "states-7", message = "state of a standby after its shutdown")
-  void seesTheDrainOfAStandby() {
+  @ParameterizedTest
+  @EnumSource
+  void seesTheDrainOfAStandby(Source source) {
     RedundantFabric fabric = new RedundantFabric(2);
+    fabric.sendsPortStatus = source == Source.PORT_STATUS;
     fabric.activeCable = 0;
     fabric.workerCount = 2;
     fabric.streamedWindows.stepListener = this::advanceDrains;
     fabric.runWindows(HEALTHY_WINDOW_COUNT, RedundantFabric.HEALTHY);
     DrainProgress drain = requestDrain(fabric.createTopology(), "h7-1");
     fabric.runWindows(4, RedundantFabric.HEALTHY).downLinks.add("h7-1");
+    reportState(source, drain, State.DRAINED);
 
     fabric.runWindows(12, flow -> flow.isExported = !flow.crossesLink("h7-1"));
 
     assertThat(drain.getState())
         .as("state of a standby after its shutdown")
         .isEqualTo(State.DRAINED);
+
+    fabric.downLinks.clear();
+    reportState(source, drain, State.RETURNED);
+    fabric.runWindows(6, flow -> flow.isExported = !flow.crossesLink("h7-1"));
+    assertThat(drain.getState()).isEqualTo(State.RETURNED);
   }
 
   @Test
@@ -436,29 +453,33 @@ final class DrainObserverTest {
       assertThat(drain.getState()).as("state of a cable in service").isEqualTo(State.GRANTED);
     }
 
+    // The second counter sample arrives in the third or fourth window.
+    fabric.sendsPortStatus = true;
     fabric.downLinks.add("h7-1");
-    fabric.runWindows(4, RedundantFabric.HEALTHY);
+    fabric.runWindows(6, RedundantFabric.HEALTHY);
     assertThat(drain.getState()).isEqualTo(State.DRAINED);
   }
 
   @Test
   void seesTheReturnOfASlowCableAsABlackhole() {
-    assertReturnAsABlackholeIsSeen(1);
+    assertReturnAsABlackholeIsSeen(1, null);
   }
 
-  @Test
-  @ExpectedFailure(bug = "states-4", message = "state after the return")
-  void seesTheReturnOfADualHomedHostsCableAsABlackhole() {
-    assertReturnAsABlackholeIsSeen(2);
+  @ParameterizedTest
+  @EnumSource
+  void seesTheReturnOfADualHomedHostsCableAsABlackhole(Source source) {
+    assertReturnAsABlackholeIsSeen(2, source);
   }
 
-  private void assertReturnAsABlackholeIsSeen(int leavesPerRack) {
+  private void assertReturnAsABlackholeIsSeen(int leavesPerRack, @Nullable Source source) {
     RedundantFabric fabric = new RedundantFabric(leavesPerRack);
+    fabric.sendsPortStatus = source == Source.PORT_STATUS;
     Consumer<RedundantFabric.Flow> fault = RedundantFabric.delayLink("h7-1");
     DrainProgress drain = requestAfterAlarm(fabric, fault, "h7-1");
     fabric.runWindows(4, fault).downLinks.add("h7-1");
     fabric.runWindows(16, RedundantFabric.HEALTHY).downLinks.clear();
     assertThat(drain.getState()).isEqualTo(State.DRAINED);
+    reportState(source, drain, State.RETURNED);
 
     fabric.runWindows(20, RedundantFabric.blockLink("h7-1 up"));
 
@@ -468,6 +489,7 @@ final class DrainObserverTest {
   @Test
   void seesTheReturnOfABlackholeWhileItsHostIsSlow() {
     RedundantFabric fabric = new RedundantFabric(1);
+    fabric.sendsPortStatus = true;
     Consumer<RedundantFabric.Flow> fault = RedundantFabric.blockLink("h7-1 up");
     Consumer<RedundantFabric.Flow> slowHost = RedundantFabric.delayLink("h7-");
     DrainProgress drain = requestAfterAlarm(fabric, fault, "h7-1");
@@ -483,17 +505,18 @@ final class DrainObserverTest {
 
   @Test
   void seesTheReturnOfAQuietHostsBlackhole() {
-    assertQuietBlackholeReturns(250);
+    assertQuietBlackholeReturns(250, Source.PORT_STATUS);
   }
 
-  @Test
-  @ExpectedFailure(bug = "states-18", message = "state after the return")
-  void seesTheReturnOfABlackholeAtOneRecordASecond() {
-    assertQuietBlackholeReturns(80);
+  @ParameterizedTest
+  @EnumSource
+  void seesTheReturnOfABlackholeAtOneRecordASecond(Source source) {
+    assertQuietBlackholeReturns(80, source);
   }
 
-  private void assertQuietBlackholeReturns(int flowCount) {
+  private void assertQuietBlackholeReturns(int flowCount, Source source) {
     RedundantFabric fabric = new RedundantFabric(1);
+    fabric.sendsPortStatus = source == Source.PORT_STATUS;
     fabric.flowsPerWindow = flowCount;
     fabric.workerCount = 2;
     fabric.streamedWindows.stepListener = this::advanceDrains;
@@ -503,8 +526,10 @@ final class DrainObserverTest {
     fabric.runWindows(12, fault);
     assertThat(drain.getState()).isEqualTo(State.GRANTED);
     fabric.downLinks.add("h7-1");
+    reportState(source, drain, State.DRAINED);
     fabric.runWindows(20, RedundantFabric.HEALTHY).downLinks.clear();
     assertThat(drain.getState()).isEqualTo(State.DRAINED);
+    reportState(source, drain, State.RETURNED);
 
     fabric.runWindows(6, fault);
     for (int window = 0; window < 20; window++) {
@@ -553,6 +578,12 @@ final class DrainObserverTest {
     fabric.runWindows(4, fault);
 
     assertThat(drain.toDrain().detail()).contains("its impaired sibling t2-s1-1");
+  }
+
+  private void reportState(@Nullable Source source, DrainProgress drain, State state) {
+    if (source == Source.HOLDER) {
+      assertThat(drain.reportState(state, timeMs)).isTrue();
+    }
   }
 
   /** Requests {@code link} once {@code fault} has an alarm. */
@@ -639,7 +670,7 @@ final class DrainObserverTest {
     fabric.runWindows(2, TestFabric.HEALTHY);
 
     assertThat(other.getState()).isEqualTo(State.REFUSED);
-    assertThat(other.toDrain().detail()).contains(LINK + " has left the inventory");
+    assertThat(other.toDrain().detail()).contains(drain.toDrain().id() + " has left the inventory");
   }
 
   @ParameterizedTest
@@ -703,8 +734,11 @@ final class DrainObserverTest {
   private DrainProgress requestDrain(Topology topology, String link) {
     drains.add(
         new DrainProgress(
-            new DrainRequest(link, DrainTarget.of(topology, topology.findLink(link)), "test", 0)));
-    drains.getLast().presumeStandby();
+            new DrainRequest(
+                link + "/" + drains.size(),
+                DrainTarget.of(topology, topology.findLink(link)),
+                "test",
+                0)));
     return drains.getLast();
   }
 
@@ -721,9 +755,8 @@ final class DrainObserverTest {
       DrainProgress drain = open.get(index);
       DrainObservation observation = observations.get(index);
       if (drain.getState() != State.PENDING) {
-        drain.advanceWindow(observation, 0);
+        drain.advanceWindow(observation, timeMs);
       } else {
-        drain.addPendingService(observation.service());
         State decision = drain.assessWindow(observation);
         if (decision == State.REFUSED) {
           drain.changeState(decision, observation.safety().reason());

@@ -12,9 +12,12 @@ import io.waveline.window.verdict.AdvisoryReason;
 import io.waveline.window.verdict.UnmonitoredLinks;
 import io.waveline.window.verdict.Verdict;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -98,6 +101,42 @@ final class MaintainedCablesTest {
         .flatExtracting(Verdict::advisoryChanges)
         .extracting(AdvisoryChange::reason)
         .containsExactly(null, AdvisoryReason.DRAINED);
+  }
+
+  /** A blackhole has no samples either, but its flows do not move to the sibling. */
+  @ParameterizedTest
+  @CsvSource({"t2-s1-0, 0", "h7-0, 10"})
+  void blackholeInMaintenanceEndsAsDrainedOnlyAfterItsShutdown(
+      String link, int sampledAttemptPercent) {
+    fabric.isPacketSampled = true;
+    Consumer<RedundantFabric.Flow> blackhole =
+        flow -> {
+          flow.isAttempt = flow.crossesLink(link);
+          flow.isExported = !flow.isAttempt || flow.key.sourcePort() % 100 < sampledAttemptPercent;
+        };
+    fabric.runWindows(14, HEALTHY).runWindows(12, blackhole);
+    assertThat(fabric.listAlarmChanges() + " " + fabric.listAdvisories()).contains(link);
+
+    startMaintenance(link, 100);
+    fabric.runWindows(18, blackhole);
+    assertThat(listEndReasons())
+        .as("reasons while the cable is in service")
+        .doesNotContain("DRAINED");
+
+    fabric.downLinks.add(link);
+    fabric.runWindows(36, HEALTHY);
+    assertThat(listEndReasons()).as("reasons after the shutdown").contains("DRAINED");
+  }
+
+  private List<String> listEndReasons() {
+    return fabric.verdicts.stream()
+        .flatMap(
+            verdict ->
+                Stream.concat(
+                    verdict.alarmChanges().stream().map(change -> String.valueOf(change.reason())),
+                    verdict.advisoryChanges().stream()
+                        .map(change -> String.valueOf(change.reason()))))
+        .toList();
   }
 
   private void startMaintenance(String link, int windowCount) {

@@ -16,8 +16,10 @@ import io.waveline.fabric.forwarding.Ecmp;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
+import io.waveline.flow.InterfaceCounters;
 import io.waveline.flow.SampleDetails;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
@@ -31,6 +33,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -80,6 +83,12 @@ final class RedundantFabric {
 
   /** Cables that no hash selects. */
   final Set<String> downLinks = new HashSet<>();
+
+  /** Whether the leaves send counter samples with their ports' status in every second window. */
+  boolean sendsPortStatus;
+
+  /** Tests whether the messages of a leaf arrive. */
+  IntPredicate isDelivered = _ -> true;
 
   /** Cables that the inventory lacks. */
   final Set<String> unlistedLinks = new HashSet<>();
@@ -206,9 +215,13 @@ final class RedundantFabric {
     List<List<byte[]>> batches =
         IntStream.range(0, workerCount).<List<byte[]>>mapToObj(_ -> new ArrayList<>()).toList();
     for (int leaf = 0; leaf < leavesPerRack * RACK_COUNT; leaf++) {
+      List<byte[]> messages =
+          isDelivered.test(leaf) ? batches.get(leaf % workerCount) : new ArrayList<>();
       for (int second = 0; leaf != unexportedLeaf && second < 5; second++) {
-        exportSecond(
-            leaf, getWindowStartMs() + 1000L * second, flows, batches.get(leaf % workerCount));
+        exportSecond(leaf, getWindowStartMs() + 1000L * second, flows, messages);
+      }
+      if (sendsPortStatus && verdicts.size() % 2 == 0) {
+        messages.add(exportPortStatus(leaf));
       }
     }
     AnalysisSettings settings = AnalysisSettings.DEFAULT;
@@ -235,6 +248,46 @@ final class RedundantFabric {
     previousTopology = context.topology();
     checkpoint = result.checkpoint();
     verdicts.add(result.verdict());
+  }
+
+  /** The octet counters stand still, so the samples say nothing about the load. */
+  private byte[] exportPortStatus(int leaf) {
+    IpAddress agent = TestFabric.getExporterAddress(leaf);
+    int sequence = verdicts.size() / 2;
+    FlowMessageWriter writer =
+        new FlowMessageWriter()
+            .start(
+                ExportProtocol.SFLOW5,
+                agent.high(),
+                agent.low(),
+                0,
+                1,
+                sequence,
+                getWindowStartMs());
+    Topology topology = previousTopology;
+    topology
+        .listEgressLinks(topology.findDevice("t" + leaf))
+        .forEach(
+            port -> {
+              int status =
+                  downLinks.contains(topology.getLinkId(port >> 1)) ? 0 : InterfaceCounters.UP;
+              long speedBps = (long) (1e9 * topology.getSpeedGbps(port >> 1));
+              writer.addCounters(
+                  new InterfaceCounters(
+                      topology.getSourceIfindex(port),
+                      sequence,
+                      speedBps,
+                      status,
+                      0,
+                      0,
+                      0,
+                      0,
+                      0,
+                      0,
+                      0,
+                      0));
+            });
+    return writer.finish().toByteArray();
   }
 
   private void exportSecond(int leaf, long exportTimeMs, List<Flow> flows, List<byte[]> messages) {

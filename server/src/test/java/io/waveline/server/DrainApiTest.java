@@ -85,6 +85,27 @@ class DrainApiTest {
   }
 
   @Test
+  void takesTheHoldersReportsOfADrainAndAReturn() throws Exception {
+    cluster.publishWindow(windowIndex++);
+    requestDrain("T-1", "core1", new Safety(true, "Enough remains."));
+    String path = PATH + "/T-1/state";
+    assertRefusal(sendJson("PUT", path, "{'state':'returned'}"), 409, "is granted");
+    assertRefusal(sendJson("PUT", path, "{'state':'verified'}"), 400, "drained or returned");
+    assertRefusal(sendJson("PUT", path, "{}"), 400, "drained or returned");
+    assertRefusal(sendJson("PUT", PATH + "/T-2/state", "{'state':'drained'}"), 404, "no drain");
+
+    JsonNode drained = parseBody(sendJson("PUT", path, "{'state':'drained'}"));
+    assertThat(drained.path("state").asString()).isEqualTo("drained");
+    waitUntil(() -> notifications.stream().anyMatch(body -> body.at("/drains/0").equals(drained)));
+    cluster.stopNode(0);
+    cluster.start(0);
+
+    assertThat(parseBody(sendJson("PUT", path, "{'state':'drained'}"))).isEqualTo(drained);
+    assertThat(parseBody(sendJson("PUT", path, "{'state':'returned'}")).path("state").asString())
+        .isEqualTo("returned");
+  }
+
+  @Test
   void countsAnUndeliveredGrantAsPendingAndFailed() throws Exception {
     cluster.publishWindow(windowIndex++);
     webhook.stop(0);

@@ -17,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +36,7 @@ class DrainWebhookTest {
 
   private final Map<String, Map<String, Object>> drainById = new ConcurrentHashMap<>();
   private final List<String> requestedLinks = new CopyOnWriteArrayList<>();
+  private final List<String> reports = new CopyOnWriteArrayList<>();
   private HttpServer api;
   private Process automation;
   private int port;
@@ -54,7 +56,7 @@ class DrainWebhookTest {
                 "--port=" + port,
                 "--authorization-file=" + Files.writeString(directory.resolve("auth"), "secret"),
                 "--drain-command=sh -c '[ ! -e broken-$0 ] && touch drained-$0'",
-                "--undrain-command=false")
+                "--undrain-command=true")
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("log").toFile())
@@ -77,8 +79,23 @@ class DrainWebhookTest {
 
     waitUntil(() -> Files.exists(directory.resolve("drained-L2")));
     waitUntil(() -> Files.readString(directory.resolve("log")).contains("will be repeated"));
+    waitUntil(() -> !reports.isEmpty());
+    assertThat(reports).containsExactly("drains/b/state drained");
     Files.delete(defect);
     waitUntil(() -> Files.exists(directory.resolve("drained-L1")));
+    waitUntil(() -> reports.contains("drains/a/state drained"));
+  }
+
+  @Test
+  void reportsTheReturnOfALinkWhoseDrainItHasUndone() throws Exception {
+    Map<String, Object> drain = new HashMap<>(addDrain("a", "L1", "drained", 0));
+    drain.put("outcome", Map.of("undo_advised", true, "summary", ""));
+    drainById.put("a", drain);
+
+    sendDrains(drain);
+
+    waitUntil(() -> !reports.isEmpty());
+    assertThat(reports).containsExactly("drains/a/state returned");
   }
 
   /** The drains of one link are handled in order, so the last shows that the first is done. */
@@ -142,6 +159,10 @@ class DrainWebhookTest {
     String body = "";
     if (exchange.getRequestMethod().equals("POST")) {
       requestedLinks.add(Json.MAPPER.readTree(exchange.getRequestBody()).path("link").asString());
+      body = "{}";
+    } else if (exchange.getRequestMethod().equals("PUT")) {
+      reports.add(
+          path + " " + Json.MAPPER.readTree(exchange.getRequestBody()).path("state").asString());
       body = "{}";
     } else if (path.equals("alarms/open")) {
       body = "{\"link\":\"alarmed\",\"type\":\"raised\",\"offset\":7}";

@@ -489,6 +489,7 @@ public final class ClusterState {
           commitWindow(observed.commit(), observed.observations());
       case Command.ReportDrains report -> canReport(report) && drains.applyReport(report);
       case Command.RequestDrain drain -> drains.addRequest(drain.request());
+      case Command.SetDrainState report -> drains.setState(report);
       case Command.ReleaseDrain release -> drains.releaseDrain(release);
       case Command.RefuseOverdueDrains refusal -> drains.refuseOverdueRequests(refusal.timeMs());
       case Command.SetDrainBudget change -> drains.setBudget(change);

@@ -185,6 +185,13 @@ public sealed interface Command {
   /** Ends a drain if it is open, and its grant in any case. Refused if the id is unknown. */
   record ReleaseDrain(String id, long timeMs) implements Command {}
 
+  /**
+   * The holder's report that it has drained the link, or else returned it to service. Refused
+   * unless the drain has that state or can enter it. Requires {@link
+   * DrainLog#acceptsHolderReports}.
+   */
+  record SetDrainState(String id, boolean isDrained, long timeMs) implements Command {}
+
   /** Refused unless {@code revision} is {@link DrainLog#getBudgetRevision}, or it is a repeat. */
   record SetDrainBudget(long revision, DrainBudget budget) implements Command {}
 

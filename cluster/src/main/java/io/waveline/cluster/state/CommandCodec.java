@@ -63,6 +63,7 @@ final class CommandCodec {
   private static final int RELEASE_DRAIN = 92;
   private static final int SET_DRAIN_BUDGET = 93;
   private static final int REFUSE_OVERDUE_DRAINS = 94;
+  private static final int SET_DRAIN_STATE = 95;
   private static final int REPORT_DRAINS = 96;
 
   private CommandCodec() {}
@@ -201,6 +202,8 @@ final class CommandCodec {
           writer.writeByte(REPORT_DRAINS).writeBytes(DrainReports.encodeCommand(report));
       case Command.RequestDrain drain ->
           writeJson(drain.request(), writer.writeByte(REQUEST_DRAIN));
+      case Command.SetDrainState report ->
+          writer.writeByte(SET_DRAIN_STATE).writeBytes(DrainReports.encodeState(report));
       case Command.ReleaseDrain release ->
           writer.writeByte(RELEASE_DRAIN).writeString(release.id()).writeLong(release.timeMs());
       case Command.RefuseOverdueDrains refusal ->
@@ -320,6 +323,7 @@ final class CommandCodec {
               reader.readList(input -> readJson(input, DrainObservation.class)));
       case REPORT_DRAINS -> DrainReports.decodeCommand(reader.readBytes());
       case REQUEST_DRAIN -> new Command.RequestDrain(readJson(reader, DrainRequest.class));
+      case SET_DRAIN_STATE -> DrainReports.decodeState(reader.readBytes());
       case RELEASE_DRAIN -> new Command.ReleaseDrain(reader.readString(), reader.readLong());
       case REFUSE_OVERDUE_DRAINS -> new Command.RefuseOverdueDrains(reader.readLong());
       case SET_DRAIN_BUDGET ->

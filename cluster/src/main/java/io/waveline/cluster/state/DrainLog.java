@@ -45,8 +45,8 @@ public final class DrainLog implements SnapshotPart {
 
   private static final long BUDGET_PERIOD_MS = 3_600_000;
 
-  /** The log version from which a drain notes whether its link may be an idle standby. */
-  private static final int MIN_VERSION_WITH_STANDBYS = 15;
+  /** The log version from which a holder can report a state, and cables have their records. */
+  private static final int MIN_VERSION_WITH_HOLDERS = 16;
 
   /** The log version that added objections, later faults, timeouts and released grants. */
   private static final int MIN_VERSION_WITH_OBJECTIONS = 12;
@@ -54,10 +54,7 @@ public final class DrainLog implements SnapshotPart {
   /** The log version that added located faults, and the expiry of grants in a replay. */
   private static final int MIN_VERSION_WITH_LOCATIONS = 13;
 
-  /**
-   * The log version from which drains follow renames, note their service, and no grant precedes its
-   * window.
-   */
+  /** The log version from which drains follow renames, and no grant precedes its window. */
   static final int MIN_VERSION_WITH_RENAMES = 14;
 
   /** The log version from which a window's drains are reported after its commit. */
@@ -207,9 +204,6 @@ public final class DrainLog implements SnapshotPart {
     Optional<String> refusal =
         findConflict(request).or(() -> findBudgetRefusal(request.target(), request.timeMs()));
     DrainProgress drain = new DrainProgress(request);
-    if (hasLogVersion(MIN_VERSION_WITH_STANDBYS)) {
-      drain.presumeStandby();
-    }
     refusal.ifPresent(reason -> drain.changeState(State.REFUSED, reason));
     drainById.put(request.id(), drain);
     drain.markChanged(++lastOffset, request.timeMs());
@@ -224,6 +218,25 @@ public final class DrainLog implements SnapshotPart {
       drain.releaseGrant();
     }
     return drain != null;
+  }
+
+  /** Returns whether every member applies {@link Command.SetDrainState}. */
+  public boolean acceptsHolderReports() {
+    return hasLogVersion(MIN_VERSION_WITH_HOLDERS);
+  }
+
+  boolean setState(Command.SetDrainState report) {
+    DrainProgress drain = drainById.get(report.id());
+    if (drain == null || !acceptsHolderReports()) {
+      return false;
+    }
+    State previousState = drain.getState();
+    boolean isAccepted =
+        drain.reportState(report.isDrained() ? State.DRAINED : State.RETURNED, report.timeMs());
+    if (drain.getState() != previousState) {
+      drain.markChanged(++lastOffset, report.timeMs());
+    }
+    return isAccepted;
   }
 
   boolean setBudget(Command.SetDrainBudget change) {
@@ -322,9 +335,6 @@ public final class DrainLog implements SnapshotPart {
           drain.markChanged(++lastOffset, publishedMs);
         }
       } else if (safety != null) {
-        if (hasLogVersion(MIN_VERSION_WITH_RENAMES)) {
-          drain.addPendingService(observation.service());
-        }
         if (supportsReports() && Boolean.TRUE.equals(safety.isAwaitingExport())) {
           drain.awaitExport(observation, observedMs);
           continue;
@@ -349,6 +359,7 @@ public final class DrainLog implements SnapshotPart {
   private DrainObservation omitNewerFields(DrainObservation observation) {
     DrainObservation result =
         hasLogVersion(MIN_VERSION_WITH_LOCATIONS) ? observation : observation.omitVersion13Fields();
+    result = hasLogVersion(MIN_VERSION_WITH_HOLDERS) ? result : result.withCableRecords(null);
     return hasLogVersion(MIN_VERSION_WITH_OBJECTIONS) ? result : result.withLaterFault(null);
   }
 

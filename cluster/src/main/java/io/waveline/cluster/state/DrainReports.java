@@ -3,12 +3,13 @@ package io.waveline.cluster.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.waveline.cluster.state.DrainMessages.ReportMessage;
+import io.waveline.cluster.state.DrainMessages.StateMessage;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
 import io.waveline.drain.state.DrainObservation;
 import io.waveline.drain.state.DrainReport;
 
-/** The encoding of {@link Command.ReportDrains}. */
+/** The encoding of {@link Command.ReportDrains} and {@link Command.SetDrainState}. */
 final class DrainReports {
   private DrainReports() {}
 
@@ -24,6 +25,25 @@ final class DrainReports {
         .putAllSafeReasonByLink(command.report().safeReasonByLink())
         .build()
         .toByteArray();
+  }
+
+  static byte[] encodeState(Command.SetDrainState command) {
+    return StateMessage.newBuilder()
+        .setId(command.id())
+        .setIsDrained(command.isDrained())
+        .setTimeMs(command.timeMs())
+        .build()
+        .toByteArray();
+  }
+
+  static Command.SetDrainState decodeState(byte[] encoded) {
+    try {
+      StateMessage message = StateMessage.parseFrom(encoded);
+      return new Command.SetDrainState(
+          message.getId(), message.getIsDrained(), message.getTimeMs());
+    } catch (InvalidProtocolBufferException failure) {
+      throw new InvalidInputException("invalid drain state: " + failure.getMessage());
+    }
   }
 
   static Command.ReportDrains decodeCommand(byte[] encoded) {

@@ -3,6 +3,7 @@ package io.waveline.cluster.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Windows;
+import io.waveline.drain.state.CableRecords;
 import io.waveline.drain.state.Drain;
 import io.waveline.drain.state.Drain.State;
 import io.waveline.drain.state.DrainObservation;
@@ -75,38 +76,62 @@ class DrainLogTest {
     assertThat(getDrain("a").state()).isEqualTo(State.GRANTED);
   }
 
-  @ParameterizedTest
-  @CsvSource({"IN_SERVICE, false", "UNKNOWN, true", "OUT_OF_SERVICE, true"})
-  void tellsTheLocalizerWhetherTheLinkWasSeenBeforeItsGrant(Service service, boolean expected) {
+  @Test
+  void takesTheHoldersReportsInTheirOrderOnceEveryMemberIsUpgraded() {
+    grantDrain("a");
+    assertThat(reportState("a", State.DRAINED)).isFalse();
     activateCurrentVersion();
-    requestDrain("a", "west");
+    requestDrain("pending", "west");
 
-    runWindows(1, service);
+    assertThat(reportState("pending", State.DRAINED)).isFalse();
+    assertThat(reportState("absent", State.DRAINED)).isFalse();
+    assertThat(reportState("a", State.RETURNED)).isFalse();
+    assertThat(reportState("a", State.DRAINED)).isTrue();
+    Drain drained = getDrain("a");
+    assertThat(drained.state()).isEqualTo(State.DRAINED);
+    assertThat(reportState("a", State.DRAINED)).isTrue();
+    assertThat(getDrain("a")).isEqualTo(drained);
+    assertThat(reportState("a", State.RETURNED)).isTrue();
+    assertThat(getDrain("a").state()).isEqualTo(State.RETURNED);
+    assertThat(getDrain("a").offset()).isGreaterThan(drained.offset());
+    apply(new Command.ReleaseDrain("a", clockMs));
+    assertThat(reportState("a", State.DRAINED)).isFalse();
+  }
 
-    assertThat(state.getDrains().listQueries(windowMs))
-        .map(DrainQuery::wasUnseenInService)
-        .containsExactly(expected);
+  @Test
+  void overrulesAReportOnlyAfterTwoMinutesOfContradictionAlsoAcrossASnapshot() {
+    activateCurrentVersion();
+    grantDrain("a");
+    reportState("a", State.DRAINED);
+    byte[] snapshot = state.encodeSnapshot();
+    state = new ClusterState();
+    apply(new Command.Restore(snapshot, clockMs));
+
+    runWindows(24, Service.IN_SERVICE);
+    assertThat(getDrain("a").state()).isEqualTo(State.DRAINED);
+    runWindows(4, Service.IN_SERVICE);
+    assertThat(getDrain("a").state()).isEqualTo(State.RETURNED);
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "true, IN_SERVICE, false",
-    "true, UNKNOWN, true",
-    "true, OUT_OF_SERVICE, true",
-    "false, OUT_OF_SERVICE, false"
-  })
-  void tellsTheLocalizerWhetherTheLinkMayBeAStandby(
-      boolean isCurrentVersion, Service service, boolean expected) {
+  @CsvSource({"true, DRAINED", "false, GRANTED"})
+  void takesMovedTrafficForADrainOnceEveryMemberIsUpgraded(
+      boolean isCurrentVersion, State expected) {
     if (isCurrentVersion) {
       activateCurrentVersion();
     }
-    requestDrain("a", "west");
+    grantDrain("a");
 
-    runWindows(1, service);
+    for (int window = 0; window < 4; window++) {
+      CableRecords.Direction counts =
+          window == 0 ? new CableRecords.Direction(50, 50) : new CableRecords.Direction(0, 100);
+      commitWindow(
+          List.of(
+              createObservation("a", window == 0 ? Service.IN_SERVICE : Service.UNKNOWN, null)
+                  .withCableRecords(new CableRecords(List.of(counts)))));
+    }
 
-    assertThat(state.getDrains().listQueries(windowMs))
-        .map(DrainQuery::mayBeStandby)
-        .containsExactly(expected);
+    assertThat(getDrain("a").state()).isEqualTo(expected);
   }
 
   @Test
@@ -360,6 +385,10 @@ class DrainLogTest {
 
   private boolean apply(Command command) {
     return state.apply(CommandCodec.decode(command.encode()));
+  }
+
+  private boolean reportState(String id, State reportedState) {
+    return apply(new Command.SetDrainState(id, reportedState == State.DRAINED, clockMs));
   }
 
   private void activateCurrentVersion() {

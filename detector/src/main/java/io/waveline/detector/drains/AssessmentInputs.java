@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * the partitions' replies are decoded on first use.
  */
 public final class AssessmentInputs {
+  /** A cable without records that has harmed flows within this many windows is a blackhole. */
+  private static final int MIN_QUIET_WINDOW_COUNT = 4;
+
   private final DrainWindow window;
   private final CableUse cables;
   private final BitSet impairedLinks;
@@ -138,8 +141,7 @@ public final class AssessmentInputs {
                 && (unobservedLinks.get(link)
                     ? window.watchlist().describePorts(link, topology).isDown()
                     : (cables.isIdle(link) || lifecycle.isOutOfService(link))
-                        && !lifecycle.hasRecentlyHarmedFlows(
-                            link, DrainObserver.MIN_QUIET_WINDOW_COUNT));
+                        && !lifecycle.hasRecentlyHarmedFlows(link, MIN_QUIET_WINDOW_COUNT));
     return new LinkStates(
         impairedLinks,
         unobservedLinks,

@@ -2,7 +2,11 @@ package io.waveline.detector.drains;
 
 import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.localization.WindowEvidence;
+import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.observation.Observation;
+import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.Statistic;
+import io.waveline.drain.state.CableRecords;
 import io.waveline.drain.state.Drain;
 import io.waveline.drain.state.DrainObservation;
 import io.waveline.drain.state.DrainObservation.Safety;
@@ -25,14 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Observes the open drains in a concluded window. It changes nothing of the detector's state. */
 public final class DrainObserver {
-  /** With the three windows of a drain's transition, these are the six that end an alarm. */
-  static final int MIN_QUIET_WINDOW_COUNT = 4;
-
   private final Observation observation;
   private final Topology topology;
   private final Lifecycle lifecycle;
   private final AssessmentInputs inputs;
-  private final CableUse cables;
+  private final CounterMap statistics;
+  private final SwitchEvidence switches;
   private final IntToLongFunction getOnsetMs;
   private final List<LinkExplanation> explanations;
   private final Set<String> confirmedLinks;
@@ -45,12 +47,14 @@ public final class DrainObserver {
       Observation observation,
       Lifecycle lifecycle,
       AssessmentInputs inputs,
-      CableUse cables,
+      CounterMap statistics,
+      SwitchEvidence switches,
       IntToLongFunction getOnsetMs,
       List<LinkExplanation> explanations,
       Set<String> confirmedLinks) {
     this.getOnsetMs = getOnsetMs;
-    this.cables = cables;
+    this.statistics = statistics;
+    this.switches = switches;
     this.observation = observation;
     this.lifecycle = lifecycle;
     this.inputs = inputs;
@@ -90,15 +94,17 @@ public final class DrainObserver {
     if (isDisturbed(query.state(), link, grantedMs, counter, traffic)) {
       traffic = DrainTraffic.UNCOUNTED_WINDOW;
     }
+    CableRecords records = countCableRecords(link);
     DrainObservation result =
         new DrainObservation(
                 query.id(),
-                observeService(query, link),
+                observeService(link, grantedMs, records),
                 inputs.isNamed(link),
                 confirmedLinks.contains(topology.getLinkId(link)),
                 traffic,
                 ignoredLinks,
                 safety)
+            .withCableRecords(records)
             .withLocation(lifecycle.isLocated(link, counter.listReplacements(link)));
     boolean hasLaterFault =
         lifecycle.listEvidence().stream()
@@ -149,7 +155,8 @@ public final class DrainObserver {
         .anyMatch(
             explanation ->
                 explanation.link().equals(topology.getLinkId(link))
-                    && explanation.status() != LinkExplanation.Status.EXPLAINED);
+                    && explanation.status() != LinkExplanation.Status.EXPLAINED
+                    && explanation.status() != LinkExplanation.Status.WATCHED);
   }
 
   private static DrainObservation observeRemovedLink(DrainQuery query, @Nullable Safety safety) {
@@ -163,48 +170,52 @@ public final class DrainObserver {
         safety);
   }
 
-  private Service observeService(DrainQuery query, int link) {
-    if (observation.unknownRoutes().containsLink(link)) {
-      return Service.UNKNOWN;
+  /**
+   * Returns the records that name {@code link} and its siblings. A switch of a multihomed host can
+   * send toward a cable that the host does not use, so only what the host sends counts there.
+   */
+  private CableRecords countCableRecords(int link) {
+    int[] cables = topology.isRedundantLink(link) ? topology.listRedundantLinks(link) : new int[0];
+    if (cables.length == 0
+        || Arrays.stream(cables)
+            .anyMatch(
+                cable ->
+                    !observation.coverage().isCovered(cable)
+                        || observation.unknownRoutes().containsLink(cable))) {
+      return CableRecords.NONE;
     }
-    if (observation.context().routing().isDrained(link)) {
+    boolean isBundle =
+        Arrays.stream(cables).map(cable -> topology.getTargetDevice(2 * cable)).distinct().count()
+            == 1;
+    List<CableRecords.Direction> directions = new ArrayList<>();
+    for (int direction = 0; direction < (isBundle ? 2 : 1); direction++) {
+      long ownCount = statistics.get(Statistic.NAMED_CABLE.getKey(2 * link + direction));
+      long totalCount = 0;
+      for (int cable : cables) {
+        totalCount += statistics.get(Statistic.NAMED_CABLE.getKey(2 * cable + direction));
+      }
+      directions.add(
+          new CableRecords.Direction((double) ownCount, (double) (totalCount - ownCount)));
+    }
+    return new CableRecords(directions);
+  }
+
+  /** Each source can only add a statement, so the loss of one never changes a drain's state. */
+  private Service observeService(int link, long grantedMs, CableRecords records) {
+    boolean hasKnownRoutes = !observation.unknownRoutes().containsLink(link);
+    if (hasKnownRoutes && observation.context().routing().isDrained(link)) {
       return Service.OUT_OF_SERVICE;
     }
     if (!topology.isRedundantLink(link)) {
-      return Service.IN_SERVICE;
+      return hasKnownRoutes ? Service.IN_SERVICE : Service.UNKNOWN;
     }
-    Service service =
-        lifecycle.isOutOfService(link) ? Service.OUT_OF_SERVICE : cables.observeService(link);
-    if (service == Service.IN_SERVICE || query.isPending()) {
-      return service;
+    if (switches.hasPortOutOfService(link, topology)) {
+      return Service.OUT_OF_SERVICE;
     }
-    // A blackhole in one direction leaves the records of the other, and a shutdown leaves none.
-    if (cables.isSelectedMember(link) && hasBlockedFlows(link)) {
-      return Service.IN_SERVICE;
-    }
-    // A blackhole leaves a cable without records too, so only its harm shows that it is in use.
-    if (query.wasUnseenInService()
-        && lifecycle.hasRecentlyHarmedFlows(link, MIN_QUIET_WINDOW_COUNT)) {
-      return query.state() != Drain.State.GRANTED
-              || confirmedLinks.contains(topology.getLinkId(link))
-          ? Service.IN_SERVICE
-          : Service.UNKNOWN;
-    }
-    if (query.mayBeStandby() && topology.isHostLink(link)) {
-      return Service.UNKNOWN;
-    }
-    // A host that refuses connections has blocked flows too, so they do not prove a return.
-    return cables.exceedsIdleShare(link, lifecycle.countBlockedFlows(link))
-        ? Service.UNKNOWN
-        : service;
-  }
-
-  /** Includes the siblings of {@code link}, to which the detector may attribute its flows. */
-  private boolean hasBlockedFlows(int link) {
-    return cables.exceedsIdleShare(
-        link,
-        Arrays.stream(topology.listRedundantLinks(link))
-            .mapToDouble(lifecycle::countBlockedFlows)
-            .reduce(0, Double::sum));
+    // A port that is up says nothing about routes that avoid its bundle.
+    return records.showsTraffic()
+            || (hasKnownRoutes && switches.hasPortReturnedSince(link, topology, grantedMs))
+        ? Service.IN_SERVICE
+        : Service.UNKNOWN;
   }
 }

@@ -9,6 +9,7 @@ import io.waveline.detector.rounds.LinkRows;
 import io.waveline.detector.rounds.ReportKeys;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.topology.TopologyChange;
+import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -141,10 +142,12 @@ public final class MaintenanceTies {
   /**
    * A cable that drops all packets has no records at its far end either. Unless the switch that
    * selects among the cables reports them, the siblings' flows must therefore not mainly stall.
+   * Sampled packets show no stalls, so with them only the port's status or the siblings' gain of
+   * flows shows a shutdown.
    */
   private static boolean isIdle(
       int link, CableCounts cables, boolean wasIdle, Observation observation) {
-    if (!cables.containsLink(link)) {
+    if (!cables.containsLink(link) || isPacketSampled(link, observation.getTopology())) {
       return false;
     }
     int member = cables.findMember(link);
@@ -153,6 +156,12 @@ public final class MaintenanceTies {
             || (!mayBeUnexported(link, observation)
                 && IntStream.of(cables.links)
                     .noneMatch(cable -> hasMainlyStalls(cable, observation))));
+  }
+
+  private static boolean isPacketSampled(int link, Topology topology) {
+    return IntStream.of(2 * link, 2 * link + 1)
+        .mapToObj(directedLink -> topology.getDevice(topology.getSourceDevice(directedLink)))
+        .anyMatch(device -> device.samplingMode() == SamplingMode.PACKET);
   }
 
   private static boolean mayBeUnexported(int link, Observation observation) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasLaterFault true if a fault that began after the grant slows flows of {@code traffic}
  * @param isLocated whether the link has an alarm, or an advisory that names no links but its
  *     replacements beside it. Absent before analysis version 13
+ * @param cableRecords absent before log version 16, whose drains keep the rules of their version
  * @param objections present in the first observation of a window. By link that the verdict calls
  *     safe to drain: why it is not, once the drains are counted as they are for {@code safety}
  */
@@ -28,7 +29,8 @@ public record DrainObservation(
     @Nullable Safety safety,
     @Nullable Map<String, String> objections,
     @Nullable Boolean hasLaterFault,
-    @Nullable Boolean isLocated) {
+    @Nullable Boolean isLocated,
+    @Nullable CableRecords cableRecords) {
   /** Carries the objections of a window without drains. No drain has its id. */
   public static final DrainObservation NO_DRAIN =
       new DrainObservation("", Service.UNKNOWN, false, false, DrainTraffic.ZERO, List.of(), null);
@@ -41,7 +43,18 @@ public record DrainObservation(
       DrainTraffic traffic,
       List<String> ignoredLinks,
       @Nullable Safety safety) {
-    this(id, service, isNamed, isFaultConfirmed, traffic, ignoredLinks, safety, null, null, null);
+    this(
+        id,
+        service,
+        isNamed,
+        isFaultConfirmed,
+        traffic,
+        ignoredLinks,
+        safety,
+        null,
+        null,
+        null,
+        null);
   }
 
   public DrainObservation withObjections(Map<String, String> reasonByLink) {
@@ -55,7 +68,8 @@ public record DrainObservation(
         safety,
         reasonByLink,
         hasLaterFault,
-        isLocated);
+        isLocated,
+        cableRecords);
   }
 
   public DrainObservation withLocation(boolean isFaultLocated) {
@@ -69,7 +83,8 @@ public record DrainObservation(
         safety,
         objections,
         hasLaterFault,
-        isFaultLocated);
+        isFaultLocated,
+        cableRecords);
   }
 
   /** Returns the observation without the fields of analysis version 13. */
@@ -86,7 +101,8 @@ public record DrainObservation(
         safety,
         objections,
         hasLaterFault,
-        null);
+        null,
+        cableRecords);
   }
 
   public DrainObservation withLaterFault(@Nullable Boolean hasFault) {
@@ -100,10 +116,26 @@ public record DrainObservation(
         safety,
         objections,
         hasFault,
-        isLocated);
+        isLocated,
+        cableRecords);
   }
 
-  /** Whether the link carries traffic. */
+  public DrainObservation withCableRecords(@Nullable CableRecords records) {
+    return new DrainObservation(
+        id,
+        service,
+        isNamed,
+        isFaultConfirmed,
+        traffic,
+        ignoredLinks,
+        safety,
+        objections,
+        hasLaterFault,
+        isLocated,
+        records);
+  }
+
+  /** What the routes, the ports' status or the records state. Absent records state nothing. */
   public enum Service {
     IN_SERVICE,
     OUT_OF_SERVICE,

@@ -26,6 +26,9 @@ public final class DrainProgress {
   /** For this long after a grant, its link may go out of service. */
   public static final long RESERVATION_MS = GRANT_VALIDITY_MS + EXPIRY_MARGIN_MS;
 
+  /** Windows that contradict the holder's report for longer than this overrule it. */
+  private static final long MAX_CONVERGENCE_MS = 120_000;
+
   /** The consecutive windows that show a drain or a return. Flows converge during them. */
   private static final int TRANSITION_WINDOW_COUNT = 3;
 
@@ -62,11 +65,14 @@ public final class DrainProgress {
   /** True if the grant was released after the drain had ended. */
   private @Nullable Boolean isGrantReleased;
 
-  /** True if a window before the grant did not show the link in service. */
-  private @Nullable Boolean wasUnseenInService;
+  /** The mean of the latest windows before the drain in which records named the cable. */
+  private @Nullable CableRecords cableBaseline;
 
-  /** True if {@link DrainQuery#mayBeStandby}. Absent before log version 15. */
-  private @Nullable Boolean mayBeStandby;
+  /** The time of the holder's latest report, until the windows have caught up with it. */
+  private @Nullable Long unsettledReportMs;
+
+  /** True if the holder has reported the present state. */
+  private @Nullable Boolean isStateReported;
 
   /** The end of the latest window that {@link #awaitExport} got. Absent before log version 16. */
   private @Nullable Long awaitedExportMs;
@@ -120,6 +126,9 @@ public final class DrainProgress {
     state = newState;
     detail = newDetail;
     transitionWindowCount = 0;
+    unsettledReportMs = null;
+    isStateReported = null;
+    cableBaseline = newState == State.GRANTED ? cableBaseline : null;
     after = DrainTraffic.ZERO;
     before = newState.isOpen() ? before : DrainTraffic.ZERO;
   }
@@ -129,16 +138,24 @@ public final class DrainProgress {
     grantedMs = timeMs;
   }
 
-  /** Counts the link as a standby until a window shows its use. */
-  public void presumeStandby() {
-    mayBeStandby = true;
-  }
-
-  /** Notes whether a window of a pending drain shows the link in service. */
-  public void addPendingService(Service service) {
-    if (service != Service.IN_SERVICE) {
-      wasUnseenInService = true;
+  /**
+   * Takes the holder's word that the link is {@code DRAINED} or {@code RETURNED}, and returns
+   * whether that is the drain's state now.
+   */
+  public boolean reportState(State reportedState, long timeMs) {
+    if (reportedState == State.DRAINED && (state == State.GRANTED || state == State.RETURNED)) {
+      changeState(State.DRAINED, "Its holder has reported the link as out of service.");
+      unsettledReportMs = timeMs;
+    } else if (reportedState == State.RETURNED && state == State.DRAINED) {
+      changeState(
+          State.RETURNED,
+          "Its holder has reported the link as back in service, and it is being verified.");
+      unsettledReportMs = timeMs;
+    } else if (reportedState != state) {
+      return false;
     }
+    isStateReported = true;
+    return true;
   }
 
   /** Returns the time from which the timeout of a pending drain counts. */
@@ -163,9 +180,6 @@ public final class DrainProgress {
    */
   public State assessWindow(DrainObservation observation) {
     DrainObservation.Safety safety = Objects.requireNonNull(observation.safety());
-    if (observation.service() == Service.IN_SERVICE || observation.isNamed()) {
-      mayBeStandby = null;
-    }
     boolean isLastWindow = ++pendingWindowCount >= MAX_PENDING_WINDOW_COUNT;
     if (!safety.isSafe()) {
       return safety.isLoadKnown() || ++unknownLoadWindowCount >= MAX_PENDING_WINDOW_COUNT
@@ -189,10 +203,13 @@ public final class DrainProgress {
   public boolean advanceWindow(DrainObservation observation, long observedMs) {
     State previousState = state;
     boolean hadOutcome = outcome != null;
-    Service service = observation.service();
+    Service service = hasMovedTraffic(observation) ? Service.OUT_OF_SERVICE : observation.service();
     Service nextService = state == State.DRAINED ? Service.IN_SERVICE : Service.OUT_OF_SERVICE;
+    if (unsettledReportMs != null) {
+      settleReport(service == nextService, observedMs - unsettledReportMs);
+      return false;
+    }
     transitionWindowCount = service == nextService ? transitionWindowCount + 1 : 0;
-    mayBeStandby = service == Service.IN_SERVICE ? null : mayBeStandby;
     boolean isExpired = !isGrantedAfter(observedMs - RESERVATION_MS);
     if (service == Service.NOT_IN_INVENTORY) {
       if (isExpired) {
@@ -212,19 +229,48 @@ public final class DrainProgress {
     return state != previousState || hadOutcome != (outcome != null);
   }
 
+  private boolean hasMovedTraffic(DrainObservation observation) {
+    CableRecords records = observation.cableRecords();
+    return observation.service() == Service.UNKNOWN
+        && records != null
+        && cableBaseline != null
+        && records.showsMovedTraffic(cableBaseline);
+  }
+
+  /** Skips the windows before a report, and those in which routes and flows still converge. */
+  private void settleReport(boolean isContradicted, long elapsedMs) {
+    transitionWindowCount = (isContradicted || elapsedMs <= 0) ? 0 : transitionWindowCount + 1;
+    if (transitionWindowCount >= TRANSITION_WINDOW_COUNT || elapsedMs >= MAX_CONVERGENCE_MS) {
+      unsettledReportMs = null;
+      transitionWindowCount = 0;
+    }
+  }
+
+  /**
+   * A final state ends the link's reservation, so it needs a statement that the link is in service.
+   */
+  private boolean canConclude(State finalState, DrainObservation observation) {
+    return observation.service() == Service.IN_SERVICE
+        || observation.cableRecords() == null
+        || (isStateReported != null && finalState != State.VERIFIED);
+  }
+
   private void addTraffic(DrainObservation observation) {
     if (state == State.GRANTED) {
       // The windows of a link whose service is unknown may follow the drain.
       if (observation.service() == Service.IN_SERVICE) {
         addEarlierTraffic(observation);
       }
-    } else if (state == State.RETURNED && observation.isFaultConfirmed()) {
+    } else if (state == State.RETURNED
+        && observation.isFaultConfirmed()
+        && canConclude(State.STILL_FAULTY, observation)) {
       changeState(
           State.STILL_FAULTY, "The link is still faulty. It has an alarm with new evidence.");
     } else if (state == State.RETURNED) {
       after = after.addTraffic(observation.traffic());
       createVerifier()
-          .assessReturn(after, observation.isNamed())
+          .assessReturn(after, observation.isNamed() || !canConclude(State.VERIFIED, observation))
+          .filter(conclusion -> canConclude(conclusion.state(), observation))
           .ifPresent(conclusion -> changeState(conclusion.state(), conclusion.detail()));
     } else if (outcome == null) {
       after = after.addTraffic(observation.traffic());
@@ -237,6 +283,10 @@ public final class DrainProgress {
   }
 
   private void addEarlierTraffic(DrainObservation observation) {
+    CableRecords records = observation.cableRecords();
+    if (records != null && records.showsTraffic()) {
+      cableBaseline = cableBaseline == null ? records : cableBaseline.learnWindow(records);
+    }
     wasNamed |= observation.isNamed();
     if (!Boolean.TRUE.equals(wasLocated)) {
       wasLocated = observation.isLocated();
@@ -251,14 +301,7 @@ public final class DrainProgress {
   public DrainQuery toQuery() {
     Long grantWindowMs =
         grantedMs == null || request.replayedMs() == null ? grantedMs : request.replayedMs();
-    return new DrainQuery(
-        request.id(),
-        request.target(),
-        state,
-        grantWindowMs,
-        ignoredLinks,
-        wasUnseenInService != null,
-        mayBeStandby != null);
+    return new DrainQuery(request.id(), request.target(), state, grantWindowMs, ignoredLinks);
   }
 
   public Drain toDrain() {

@@ -168,8 +168,11 @@ final class DrainVerifier {
             after);
   }
 
-  /** {@code isStillNamed} is whether an alarm or an advisory names the link now. */
-  Optional<Conclusion> assessReturn(DrainTraffic returned, boolean isStillNamed) {
+  /**
+   * {@code isInDoubt} is whether an alarm or an advisory names the link now, or its service is
+   * unknown.
+   */
+  Optional<Conclusion> assessReturn(DrainTraffic returned, boolean isInDoubt) {
     FlowCounts link = returned.link();
     double healthyRate =
         Math.max(before.link().getExpectedRate(band), returned.replacements().getSlowRate(band));
@@ -187,7 +190,7 @@ final class DrainVerifier {
     // Flows cannot show the repair of a fault that only counters have shown, and sampled packets
     // only that of a fault that they have shown.
     if ((wasSlow || !(isNamed || returned.isPacketSampled()))
-        && !isStillNamed
+        && !isInDoubt
         && returned.getCountedWindowCount() >= MIN_RETURNED_WINDOW_COUNT
         && isHealthy(link, healthyRate, maxExcess)) {
       return Optional.of(new Conclusion(State.VERIFIED, "The link is healthy." + figures));

@@ -30,7 +30,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Requests, lists and releases drains, and sets their budget. */
+/**
+ * Requests, lists and releases drains, takes the reports of their holders, and sets their budget.
+ */
 public final class DrainEndpoints {
   public static final String PATH = "/api/v1/drains";
   public static final String BUDGET_PATH = "/api/v1/drain-budget";
@@ -51,6 +53,14 @@ public final class DrainEndpoints {
       if (reason == null || reason.isBlank() || reason.length() > MAX_REASON_LENGTH) {
         throw new InvalidInputException(
             "reason must have 1 to " + MAX_REASON_LENGTH + " characters");
+      }
+    }
+  }
+
+  record StateBody(String state) {
+    StateBody {
+      if (!"drained".equals(state) && !"returned".equals(state)) {
+        throw new InvalidInputException("state is '" + state + "'; expected drained or returned");
       }
     }
   }
@@ -83,6 +93,7 @@ public final class DrainEndpoints {
     routes.get(PATH, this::listDrains);
     routes.post(PATH, this::requestDrain);
     routes.get(PATH + "/{id}", this::sendDrain);
+    routes.put(PATH + "/{id}/state", this::reportState);
     routes.delete(PATH + "/{id}", this::releaseDrain);
     routes.get(BUDGET_PATH, this::sendBudget);
     routes.put(BUDGET_PATH, this::setBudget);
@@ -171,6 +182,20 @@ public final class DrainEndpoints {
     }
     throw new UnavailableException(
         "drain '" + id + "' is still pending; repeat the request with this id");
+  }
+
+  private void reportState(Context context) throws IOException {
+    String state = Requests.readBody(context, StateBody.class).state;
+    String id = requireDrain(context.pathParam("id")).id();
+    if (!node.query(analyzer -> analyzer.getState().getDrains().acceptsHolderReports())) {
+      throw new ConflictResponse("a drain's state can be reported once every analyzer is upgraded");
+    }
+    if (!node.commit(new Command.SetDrainState(id, state.equals("drained"), getClusterTimeMs()))) {
+      throw new ConflictResponse(
+          "drain %s is %s, so it cannot become %s"
+              .formatted(id, requireDrain(id).state().getLabel(), state));
+    }
+    sendDrain(context);
   }
 
   private void releaseDrain(Context context) {

@@ -262,6 +262,20 @@ class PlannedWorkTest {
   }
 
   @Test
+  void alarmOfABlackholedMemberInMaintenanceStaysOpenUnderPacketSampling() throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, BUNDLES, PACKET_SAMPLING);
+    fabric.utilization = 0.05;
+    for (String link : List.of("L100", "L114")) {
+      fabric.addEvent(link, 70, 900, "blackhole, direction: both, flow_fraction: 1");
+      fabric.addMaintenance("link", link, 130, 900);
+    }
+
+    assertThat(fabric.analyzeRun(220, 3))
+        .contains("alarm L100 raised", "alarm L114 raised")
+        .noneMatch(change -> change.endsWith("drained"));
+  }
+
+  @Test
   void healthyMemberGetsNoAlarmAfterItsShutdown() throws IOException {
     SimulatedFabric fabric = new SimulatedFabric(directory, BUNDLES, PACKET_SAMPLING);
     fabric.utilization = 0.03;
