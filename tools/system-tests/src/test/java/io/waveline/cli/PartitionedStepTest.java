@@ -9,10 +9,12 @@ import io.waveline.detector.partition.LinkRange;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.detector.shard.CounterPool;
+import io.waveline.detector.step.CheckpointPartitioner;
 import io.waveline.detector.step.InProcessStep;
 import io.waveline.fabric.Topology;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
+import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.Verdict;
 import io.waveline.window.verdict.WindowLine;
@@ -107,6 +109,31 @@ class PartitionedStepTest {
             });
 
     assertThat(divided.listAlarmChanges()).hasSize(1);
+  }
+
+  /** A joined checkpoint has the tables of the whole fabric, as those of the releases do. */
+  @Test
+  void aJoinedCheckpointGivesTheSameVerdicts() throws IOException {
+    Analysis unchanged = new Analysis(1);
+    Analysis rejoined = new Analysis(1);
+
+    simulateFault(REDUNDANT_CABLES)
+        .forEachWindow(
+            1,
+            (context, batches) -> {
+              unchanged.runStep(context, batches, ONE_POD);
+              rejoined.runStep(context, batches, ONE_POD);
+              assertThat(rejoined.verdicts.getLast()).isEqualTo(unchanged.verdicts.getLast());
+              Topology topology = context.topology();
+              rejoined.checkpoint =
+                  CheckpointPartitioner.joinPartitions(
+                          CheckpointPartitioner.splitCheckpoint(
+                              Checkpoint.decode(rejoined.checkpoint), topology),
+                          topology)
+                      .encode();
+            });
+
+    assertThat(rejoined.listAlarmChanges()).hasSize(1);
   }
 
   /** A renamed region sorts last, so every switch and link changes its index and its partition. */

@@ -55,7 +55,7 @@ public final class LocalizerBenchmark {
     System.out.printf(
         "KiB to and from the localizer %s%n%d link partitions; checkpoint %d KiB; digest %s%n",
         step.getMessageBytes().entrySet().stream()
-            .map(entry -> entry.getKey() + " " + (entry.getValue() / windowCount >> 10))
+            .map(entry -> entry.getKey() + " " + ((entry.getValue() / windowCount) >> 10))
             .toList(),
         layout.getLinkPartitionCount(),
         checkpoint.length >> 10,
