@@ -7,7 +7,7 @@ import java.util.EnumSet;
 @FunctionalInterface
 public interface AlarmPolicy {
   /** The policy of every published verdict. */
-  AlarmPolicy DEFAULT = new PositiveEvidencePolicy(EnumSet.allOf(Criterion.class));
+  AlarmPolicy DEFAULT = new PositiveEvidencePolicy(EnumSet.allOf(Criterion.class))::decide;
 
   /**
    * Is called for each window in which the fault of a link without an alarm wins.

@@ -41,16 +41,16 @@ final class Blindness {
     for (Map.Entry<String, List<Stratum>> attribute : flows.strata().entrySet()) {
       if (computeSparedEvidence(attribute.getValue())
           >= MAX_SPARED_EVIDENCE + STRATUM_TOLERANCE * attribute.getValue().size()) {
-        return Outcome.fail("some flows are spared by their %s", attribute.getKey());
+        return Outcome.fail("some flows are spared by their %s".formatted(attribute.getKey()));
       }
       if (computeBreadthEvidence(attribute.getValue()) < MIN_BREADTH_EVIDENCE) {
         return Outcome.fail(
-            "the slow flows do not yet show that it ignores the %s", attribute.getKey());
+            "the slow flows do not yet show that it ignores the %s".formatted(attribute.getKey()));
       }
     }
     return Outcome.pass(
-        "no %s is spared in %d sampled flows",
-        String.join(" or ", flows.strata().keySet()), flows.flowCount());
+        "no %s is spared in %d sampled flows"
+            .formatted(String.join(" or ", flows.strata().keySet()), flows.flowCount()));
   }
 
   static double computeSparedEvidence(List<Stratum> strata) {

@@ -34,19 +34,19 @@ final class Contrast {
         && parallel.impairedCount() > 0
         && !isHealthy(parallel)) {
       return Outcome.fail(
-          "%d of %d parallel links are impaired too",
-          parallel.impairedCount(), parallel.linkCount());
+          "%d of %d parallel links are impaired too"
+              .formatted(parallel.impairedCount(), parallel.linkCount()));
     }
     if (outcomes.stream().allMatch(outcome -> outcome.status() == Status.PASSED)) {
       return Outcome.pass(
-          "%s", outcomes.stream().map(Outcome::detail).collect(Collectors.joining(" and ")));
+          outcomes.stream().map(Outcome::detail).collect(Collectors.joining(" and ")));
     }
     return outcomes.stream().max(Comparator.comparing(Outcome::status)).orElseThrow();
   }
 
   private static Outcome testEnd(End end, Source source) {
     if (end.hasHealthyCable()) {
-      return Outcome.pass("another cable at %s is healthy", end.device());
+      return Outcome.pass("another cable at %s is healthy".formatted(end.device()));
     }
     ControlGroup peers = end.peerLinks();
     ControlGroup others = end.otherLinks();
@@ -70,14 +70,15 @@ final class Contrast {
       return describeGroup(Status.PASSED, others, end);
     }
     if (end.localEvidence() >= MIN_EVIDENCE) {
-      return Outcome.pass("%s forwards the flows between its downlinks", end.device());
+      return Outcome.pass("%s forwards the flows between its downlinks".formatted(end.device()));
     }
     if (peers.impairedCount() > 0 || others.impairedCount() > MAX_IMPAIRED_COUNT) {
       return describeGroup(Status.FAILED, peers.impairedCount() > 0 ? peers : others, end);
     }
     return end.localEvidence() <= -MIN_EVIDENCE
-        ? Outcome.fail("%s does not forward the flows between its downlinks either", end.device())
-        : Outcome.leaveAmbiguous("no other link shows that %s is healthy", end.device());
+        ? Outcome.fail(
+            "%s does not forward the flows between its downlinks either".formatted(end.device()))
+        : Outcome.leaveAmbiguous("no other link shows that %s is healthy".formatted(end.device()));
   }
 
   private static boolean isHealthy(ControlGroup group) {

@@ -73,12 +73,12 @@ final class NoQueue {
     Optional<String> signOfQueue = describeSignOfQueue(evidence);
     if (signOfQueue.isPresent()) {
       return unlikeQueue.isPresent()
-          ? Outcome.leaveAmbiguous("%s", signOfQueue.get())
-          : Outcome.fail("%s", signOfQueue.get());
+          ? Outcome.leaveAmbiguous(signOfQueue.get())
+          : Outcome.fail(signOfQueue.get());
     }
-    double percent = 100 * load.utilization();
+    long percent = Math.round(100 * load.utilization());
     if (unlikeQueue.isPresent()) {
-      return Outcome.pass("%s, at an exported load of %.0f%%", unlikeQueue.get(), percent);
+      return Outcome.pass("%s, at an exported load of %d%%".formatted(unlikeQueue.get(), percent));
     }
     if (load.flowSamplingInterval() > 1 || !isLoadReliable(load)) {
       return Outcome.leaveAmbiguous(
@@ -87,7 +87,8 @@ final class NoQueue {
     return isBriefDelay(evidence)
             || (evidence.symptom() == Symptom.LOSS && evidence.source() != Source.SAMPLED_CABLES)
         ? Outcome.leaveAmbiguous("short bursts could fill the link's queue at any mean load")
-        : Outcome.pass("the export misses no large flow, and shows a load of %.0f%%", percent);
+        : Outcome.pass(
+            "the export misses no large flow, and shows a load of %d%%".formatted(percent));
   }
 
   private static Optional<String> describeDifferenceFromQueue(FaultEvidence evidence) {

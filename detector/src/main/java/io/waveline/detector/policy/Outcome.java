@@ -1,7 +1,5 @@
 package io.waveline.detector.policy;
 
-import java.util.Locale;
-
 /**
  * The result of one {@link Criterion}.
  *
@@ -15,15 +13,15 @@ record Outcome(Status status, String detail) {
     FAILED
   }
 
-  static Outcome pass(String format, Object... arguments) {
-    return new Outcome(Status.PASSED, String.format(Locale.ROOT, format, arguments));
+  static Outcome pass(String detail) {
+    return new Outcome(Status.PASSED, detail);
   }
 
-  static Outcome leaveAmbiguous(String format, Object... arguments) {
-    return new Outcome(Status.AMBIGUOUS, String.format(Locale.ROOT, format, arguments));
+  static Outcome leaveAmbiguous(String detail) {
+    return new Outcome(Status.AMBIGUOUS, detail);
   }
 
-  static Outcome fail(String format, Object... arguments) {
-    return new Outcome(Status.FAILED, String.format(Locale.ROOT, format, arguments));
+  static Outcome fail(String detail) {
+    return new Outcome(Status.FAILED, detail);
   }
 }

@@ -49,11 +49,11 @@ final class Persistence {
     long minSpanMs = evidence.hasBlockingSymptom() ? MIN_BLOCKING_SPAN_MS : MIN_SPAN_MS;
     if (spanMs < minSpanMs) {
       return Outcome.fail(
-          "new flows have shown it for %d of %d s", spanMs / 1000, minSpanMs / 1000);
+          "new flows have shown it for %d of %d s".formatted(spanMs / 1000, minSpanMs / 1000));
     }
     return evidence.windowEndMs() - span.latestMs() > MAX_GAP_MS + evidence.load().sliceLatencyMs()
         ? Outcome.fail("new flows no longer show it")
-        : Outcome.pass("new flows show it again after %d s", spanMs / 1000);
+        : Outcome.pass("new flows show it again after %d s".formatted(spanMs / 1000));
   }
 
   private static PolicyState findSpan(FaultEvidence evidence) {

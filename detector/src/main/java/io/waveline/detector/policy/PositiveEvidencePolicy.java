@@ -17,12 +17,12 @@ import java.util.stream.Stream;
  * if it fails none. The criteria test properties of a faulty cable, and know no other event. See
  * journal/decisions/alarms-from-positive-tests.md.
  */
-public record PositiveEvidencePolicy(Set<Criterion> criteria) implements AlarmPolicy {
+public record PositiveEvidencePolicy(Set<Criterion> criteria) {
   public PositiveEvidencePolicy {
     criteria = Set.copyOf(criteria);
   }
 
-  @Override
+  /** See {@link AlarmPolicy#decide}. */
   public Decision decide(FaultEvidence evidence, PolicyState previous) {
     Signature signature = Signature.classifyEvidence(evidence);
     PolicyState span = Persistence.extendSpan(previous, evidence);

@@ -127,7 +127,7 @@ class PositiveEvidencePolicyTest {
     assertThat(decision.reason()).contains("an alarm needs " + criterion.getLabel());
 
     AlarmPolicy otherTests =
-        new PositiveEvidencePolicy(EnumSet.complementOf(EnumSet.of(criterion)));
+        new PositiveEvidencePolicy(EnumSet.complementOf(EnumSet.of(criterion)))::decide;
     assertThat(otherTests.decide(link.build(), PolicyState.INITIAL).isAlarm()).isTrue();
   }
 

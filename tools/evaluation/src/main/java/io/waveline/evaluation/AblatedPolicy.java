@@ -24,7 +24,7 @@ public final class AblatedPolicy implements AlarmPolicy {
   public AblatedPolicy(Collection<Criterion> droppedCriteria, boolean hasCauses) {
     Set<Criterion> criteria = EnumSet.allOf(Criterion.class);
     droppedCriteria.forEach(criteria::remove);
-    policy = new PositiveEvidencePolicy(criteria);
+    policy = new PositiveEvidencePolicy(criteria)::decide;
     this.hasCauses = hasCauses;
   }
 

@@ -7,7 +7,6 @@ import io.waveline.detector.attribution.model.Parameter;
 import io.waveline.window.verdict.Symptom;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.function.Predicate;
 
 /**
  * The sizes of the fabric's full queues, learned from the delay of links that certainly had one.
@@ -23,11 +22,6 @@ public final class QueueDepths {
   private static final double USUAL_ERROR_FACTOR = 1.3;
 
   private static final double MAX_ERROR_FACTOR = 1.65;
-
-  /** Delays are of different queues if they differ by this factor after adding the second value. */
-  private static final double DISTINCT_FACTOR = 2;
-
-  private static final double DELAY_RESOLUTION_MS = 0.25;
 
   /** The fit of a shorter delay can be too low to be known. */
   private static final double MAX_SHALLOW_DELAY_MS =
@@ -136,13 +130,6 @@ public final class QueueDepths {
     return shallowWeight > minShare * totalWeight
         && computeMegabytes(delayMs - PathImpairments.MIN_NOTABLE_DELAY_MS, speedGbps)
             <= MAX_ERROR_FACTOR * weightedMegabytes / shallowWeight;
-  }
-
-  private double sumOtherWeights(int link, Predicate<Queue> isIncluded) {
-    return queuesByLink.entrySet().stream()
-        .filter(entry -> entry.getKey() != link && isIncluded.test(entry.getValue()))
-        .mapToDouble(entry -> entry.getValue().weight)
-        .reduce(0, Double::sum);
   }
 
   private static double computeMegabytes(double delayMs, double speedGbps) {

@@ -9,9 +9,7 @@ import io.waveline.detector.attribution.model.Mechanism;
 import io.waveline.detector.attribution.model.Parameter;
 import io.waveline.detector.attribution.model.Scope;
 import io.waveline.detector.attribution.sample.LinkFlow;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.DoubleStream;
 
 /**
  * Finds a host's factor behind the impairment of a path. Most healthy flows consist of round trips
@@ -55,17 +53,6 @@ final class ScaledDurations {
           Mechanism.create(Scope.BOTH_DIRECTIONS)
               .withOptional(Parameter.NARROW_FACTOR)
               .withOptional(Parameter.SWITCHES_PER_SECOND));
-
-  /** Rounded durations give the likelihood several optima, so each range is searched by itself. */
-  private static final List<Mechanism> FACTOR_RANGES =
-      DoubleStream.iterate(1, factor -> factor < 1000, factor -> 4 * factor)
-          .mapToObj(
-              factor ->
-                  LinkFault.addModelError(
-                      Mechanism.create(Scope.BOTH_DIRECTIONS)
-                          .withRange(FACTOR, factor, 4 * factor)
-                          .withOptional(Parameter.NARROW_FACTOR)))
-          .toList();
 
   private ScaledDurations() {}
 
