@@ -11,14 +11,15 @@ import io.waveline.detector.links.FilterReply;
 import io.waveline.detector.links.LinkReply;
 import io.waveline.detector.links.LinkRequest;
 import io.waveline.detector.links.LinkSelection;
+import io.waveline.detector.observation.CountGaps;
 import io.waveline.detector.observation.LinkScanResults;
+import io.waveline.detector.observation.LinkTables;
 import io.waveline.detector.observation.LocalCoverage;
 import io.waveline.detector.observation.MaintainedFlows;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.observation.SilentRacks;
 import io.waveline.detector.observation.UnknownRoutes;
 import io.waveline.detector.partition.RoundRequest;
-import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.fabric.Topology;
@@ -96,38 +97,42 @@ final class FilterRound implements DetectorRound {
   private Observation createObservation(FilterReply filtered) {
     WindowContext context = counted.context();
     DetectorState state = scope.getState();
-    CountQuery query = counted.query();
     CounterMap statistics = counted.statistics();
     LinkCounts counts = view.links().getCounts();
     LinkBaselines baselines = view.links().getBaselines();
     WindowCoverage windowCoverage = scope.getExporters().getCoverage();
     ExporterReports reports = scope.getExporters().getReports();
+    LinkTables links =
+        new LinkTables(
+            counts,
+            baselines,
+            view.model(),
+            view.capacities()
+                .withSwitchReports(
+                    reports.findUnknownLoadSwitches(),
+                    reports.findTransitSwitches(),
+                    portSpeedsGbps),
+            new LinkScanResults(
+                counted.prepared().links().youngLinks(),
+                filtered.floodedLinks(),
+                filtered.fullDirectedLinks(),
+                filtered.droppedDirectedLinks(),
+                counted.links().sums().getHostRecordCount()));
+    CountGaps gaps =
+        new CountGaps(
+            coverage,
+            new UnknownRoutes(context, statistics),
+            state.outsideLoad().addFlows(context.routing(), statistics, coverage.isComplete()),
+            new MaintainedFlows(statistics),
+            SilentRacks.findSenders(context, windowCoverage, counts, baselines),
+            reports.estimateSliceLatencies(
+                windowCoverage.constantSequenceSwitches(), windowCoverage.coverage()));
     return new Observation(
         context,
-        counts,
-        view.model(),
-        baselines,
-        new LinkScanResults(
-            counted.prepared().links().youngLinks(),
-            filtered.floodedLinks(),
-            filtered.fullDirectedLinks(),
-            filtered.droppedDirectedLinks(),
-            counted.links().sums().getHostRecordCount()),
+        counted.query(),
+        links,
+        gaps,
         state.peers(),
-        query.hostOffsets(),
-        query.maskedLinks(),
-        query.watchedLinks(),
-        query.distrustedSwitches(),
-        coverage,
-        new UnknownRoutes(context, statistics),
-        state.outsideLoad().addFlows(context.routing(), statistics, coverage.isComplete()),
-        new MaintainedFlows(statistics),
-        SilentRacks.findSenders(context, windowCoverage, counts, baselines),
-        view.capacities()
-            .withSwitchReports(
-                reports.findUnknownLoadSwitches(), reports.findTransitSwitches(), portSpeedsGbps),
-        reports.estimateSliceLatencies(
-            windowCoverage.constantSequenceSwitches(), windowCoverage.coverage()),
         state.isWarmingUp(),
         scope.getParallelism(),
         new WorkBudget(context.startMs()));

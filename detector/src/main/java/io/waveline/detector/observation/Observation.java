@@ -4,6 +4,7 @@ import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.baseline.NullModel;
 import io.waveline.detector.budget.WorkBudget;
 import io.waveline.detector.exporters.SliceLatencies;
+import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.scoring.PeerModel;
 import io.waveline.detector.scoring.Severity;
@@ -14,54 +15,107 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
- * What inference knows about a complete window after the count round.
+ * What inference knows about a window after the filter round, grouped by the owner of each part.
  *
- * @param hostOffsets those of the count query
- * @param watchedLinks the host links all of whose records the workers have retained
+ * @param query the model with which the workers have counted the window
+ * @param peers the localizer's own state
  * @param isWarmingUp whether too few windows have been learned to raise an alarm
+ * @param budget that of one pass of the localizer over the window
  */
 public record Observation(
     WindowContext context,
-    LinkCounts counts,
-    NullModel model,
-    LinkBaselines baselines,
-    LinkScanResults scans,
+    CountQuery query,
+    LinkTables links,
+    CountGaps gaps,
     PeerModel peers,
-    byte[] hostOffsets,
-    BitSet maskedLinks,
-    BitSet watchedLinks,
-    BitSet distrustedSwitches,
-    LocalCoverage coverage,
-    UnknownRoutes unknownRoutes,
-    OutsideFlows outsideFlows,
-    MaintainedFlows maintainedFlows,
-    SilentRacks silentRacks,
-    Capacities capacities,
-    SliceLatencies sliceLatencies,
     boolean isWarmingUp,
     Parallelism parallelism,
     WorkBudget budget)
     implements LinkView {
   private static final double MIN_EVIDENCE_SHARE = 0.25;
 
+  @Override
+  public LinkCounts counts() {
+    return links.counts();
+  }
+
+  @Override
+  public LinkBaselines baselines() {
+    return links.baselines();
+  }
+
+  @Override
+  public NullModel model() {
+    return links.model();
+  }
+
+  @Override
+  public Capacities capacities() {
+    return links.capacities();
+  }
+
+  public LinkScanResults scans() {
+    return links.scans();
+  }
+
+  public byte[] hostOffsets() {
+    return query.hostOffsets();
+  }
+
+  public BitSet maskedLinks() {
+    return query.maskedLinks();
+  }
+
+  public BitSet watchedLinks() {
+    return query.watchedLinks();
+  }
+
+  public BitSet distrustedSwitches() {
+    return query.distrustedSwitches();
+  }
+
+  public LocalCoverage coverage() {
+    return gaps.coverage();
+  }
+
+  public UnknownRoutes unknownRoutes() {
+    return gaps.unknownRoutes();
+  }
+
+  public OutsideFlows outsideFlows() {
+    return gaps.outsideFlows();
+  }
+
+  public MaintainedFlows maintainedFlows() {
+    return gaps.maintainedFlows();
+  }
+
+  public SilentRacks silentRacks() {
+    return gaps.silentRacks();
+  }
+
+  public SliceLatencies sliceLatencies() {
+    return gaps.sliceLatencies();
+  }
+
   /** Returns a tracer that uses no hash that its switch's records have contradicted. */
   public Tracer createTracer() {
-    return new Tracer(context.routing(), distrustedSwitches);
+    return new Tracer(context.routing(), distrustedSwitches());
   }
 
   /** Returns the time from the start of a long flow on {@code link} to its first slice. */
   public long getSliceLatencyMs(int link) {
-    return sliceLatencies.getLatencyMs(link);
+    return sliceLatencies().getLatencyMs(link);
   }
 
   /** Returns whether flows that the counts of {@code link} lack in this window may fill it. */
   public boolean mayHideCongestion(int link) {
-    return mayLackLoad(link) || unknownRoutes.mayHideCongestion(link, this);
+    return mayLackLoad(link) || unknownRoutes().mayHideCongestion(link, this);
   }
 
   /** The same for the flows that no routes would put into those counts. */
   public boolean mayLackLoad(int link) {
-    return silentRacks.hidesFabricLoad() || outsideFlows.mayHideCongestion(link, this);
+    return silentRacks().hidesFabricLoad() || outsideFlows().mayHideCongestion(link, this);
   }
 
   /**
@@ -69,16 +123,16 @@ public record Observation(
    * learns nothing, and is not known to be healthy.
    */
   public boolean isUnobserved(int link) {
-    return isExcluded(link) || unknownRoutes.containsLink(link);
+    return isExcluded(link) || unknownRoutes().containsLink(link);
   }
 
   /** Returns whether maintenance or unknown routes can have excluded flows of this window. */
   public boolean hasExcludedFlows() {
-    return unknownRoutes.hasRecentSpan() || !context.getMaintainedLinks().isEmpty();
+    return unknownRoutes().hasRecentSpan() || !context.getMaintainedLinks().isEmpty();
   }
 
   public IntStream listUnobservedLinks() {
-    return IntStream.concat(context.getMaintainedLinks().listLinks(), unknownRoutes.listLinks());
+    return IntStream.concat(context.getMaintainedLinks().listLinks(), unknownRoutes().listLinks());
   }
 
   /**
@@ -94,12 +148,12 @@ public record Observation(
     double expectedCount = 0;
     for (int direction = 0; direction < 2; direction++) {
       evidenceCount +=
-          counts.getExposure(link, direction, Severity.MILD)
-              + counts.getOutlierCount(link, direction, Severity.STALLED);
+          counts().getExposure(link, direction, Severity.MILD)
+              + counts().getOutlierCount(link, direction, Severity.STALLED);
       expectedCount +=
-          counts.getExposure(link, direction, Severity.STALLED)
-              * baselines.getMeanExposure(2 * link + direction, Severity.MILD)
-              / Math.max(1, baselines.getMeanExposure(2 * link + direction, Severity.STALLED));
+          counts().getExposure(link, direction, Severity.STALLED)
+              * baselines().getMeanExposure(2 * link + direction, Severity.MILD)
+              / Math.max(1, baselines().getMeanExposure(2 * link + direction, Severity.STALLED));
     }
     return evidenceCount < MIN_EVIDENCE_SHARE * expectedCount;
   }
