@@ -13,11 +13,15 @@ import java.util.List;
 final class Crossings {
   final List<SlowFlow> flows = new ArrayList<>();
 
+  /** Those of {@link #flows}, so that a change of rates reads no flow. */
+  private final IntArrayList flowIndexes = new IntArrayList();
+
   /** For each of {@link #flows}: 4 * its narrowed weight + its channel. */
   private final IntArrayList packedWeights = new IntArrayList();
 
   void addCrossing(SlowFlow flow, int hopIndex) {
     flows.add(flow);
+    flowIndexes.add(flow.index);
     packedWeights.add(flow.weights[hopIndex] << 2 | (flow.record.hops()[hopIndex] & 3));
   }
 
@@ -25,7 +29,7 @@ final class Crossings {
     for (int index = 0; index < flows.size(); index++) {
       int packed = packedWeights.getInt(index);
       double weight = (double) (packed >> 2) / LinkRows.FULL_WEIGHT;
-      visitor.visitFlow(flows.get(index), weight, packed & 3);
+      visitor.visitFlow(flowIndexes.getInt(index), weight, packed & 3);
     }
   }
 }

@@ -50,8 +50,12 @@ public final class EffectEvidence {
     return new EffectEvidence(evidence, otherCauses, observation).testEffects();
   }
 
+  private double getBaselineRate(Member member) {
+    return evidence.selectedCauses.getBaselineRate(member.flow.index);
+  }
+
   private double getAffectedProbability(Member member) {
-    return otherCauses == null ? 0 : otherCauses.getAffectedProbability(member.flow);
+    return otherCauses == null ? 0 : otherCauses.getAffectedProbability(member.flow.index);
   }
 
   private double[] testEffects() {
@@ -61,7 +65,7 @@ public final class EffectEvidence {
     for (Member member : evidence.members) {
       if (member.weight == 1
           && !member.isRepeat
-          && member.flow.baselineRate + getAffectedProbability(member)
+          && getBaselineRate(member) + getAffectedProbability(member)
               < WindowEvidence.NEGLIGIBLE_RATE) {
         int index = member.channel * LEVEL_COUNT + member.flow.record.level();
         plainCounts[index]++;
@@ -86,9 +90,11 @@ public final class EffectEvidence {
     int link = evidence.link;
     int level = member.flow.record.level();
     double levelRate = observation.model().getLevelRate(link, level);
-    double nullRate = Math.min(1, levelRate + member.flow.baselineRate);
+    double nullRate = Math.min(1, levelRate + getBaselineRate(member));
     double otherRate =
-        otherCauses == null ? member.flow.baselineRate : evidence.getAddedRate(member, otherCauses);
+        otherCauses == null
+            ? getBaselineRate(member)
+            : evidence.getAddedRate(member.flow.index, member.getCell(), otherCauses);
     double scale = member.weight / (levelRate + otherRate);
     double unaffectedShare = 1 - getAffectedProbability(member);
     double weight =

@@ -3,10 +3,8 @@ package io.waveline.detector.localization;
 import static io.waveline.detector.rounds.LinkCounts.CHANNEL_COUNT;
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
-import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.scoring.FastLog;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
 
 /**
  * The maximum-likelihood rates that one candidate adds to its flows, given the rates of other
@@ -35,19 +33,24 @@ final class RateFit {
 
   private final double[] bandRates;
 
+  // By member.
+  private final byte[] cells;
+  private final double[] weights;
+
   RateFit(WindowEvidence evidence, CauseRates causes) {
     this.evidence = evidence;
     bandRates = evidence.listBandRates();
-    List<Member> members = evidence.members;
-    backgrounds = new double[members.size()];
-    IntArrayList otherIndexes = new IntArrayList();
+    cells = evidence.memberCells;
+    weights = evidence.memberWeights;
+    backgrounds = new double[cells.length];
+    IntArrayList otherIndexes = new IntArrayList(cells.length);
     for (int index = 0; index < backgrounds.length; index++) {
-      Member member = members.get(index);
-      double addedRate = evidence.getAddedRate(member, causes);
-      backgrounds[index] = bandRates[member.getCell() % BAND_COUNT] + addedRate;
-      if (addedRate < WindowEvidence.NEGLIGIBLE_RATE && member.weight == 1) {
-        plainCounts[member.getCell()]++;
-      } else if (member.weight > 0) {
+      int cell = cells[index];
+      double addedRate = evidence.getAddedRate(evidence.memberFlowIndexes[index], cell, causes);
+      backgrounds[index] = bandRates[cell % BAND_COUNT] + addedRate;
+      if (addedRate < WindowEvidence.NEGLIGIBLE_RATE && weights[index] == 1) {
+        plainCounts[cell]++;
+      } else if (weights[index] > 0) {
         otherIndexes.add(index);
       }
     }
@@ -74,8 +77,7 @@ final class RateFit {
 
   /** Returns the probability that the link made the member at {@code index} an outlier. */
   double getResponsibility(int index) {
-    Member member = evidence.members.get(index);
-    double addedRate = rates[member.getCell()] * member.weight;
+    double addedRate = rates[cells[index]] * weights[index];
     return addedRate / (addedRate + backgrounds[index]);
   }
 
@@ -90,9 +92,8 @@ final class RateFit {
     }
     for (int position = 0; position < otherIndexes.size(); position++) {
       int index = otherIndexes.getInt(position);
-      Member member = evidence.members.get(index);
-      int cell = member.getCell();
-      double term = member.weight / (backgrounds[index] + rates[cell] * member.weight);
+      int cell = cells[index];
+      double term = weights[index] / (backgrounds[index] + rates[cell] * weights[index]);
       gradients[cell] += term;
       curvatures[cell] += term * term;
     }
@@ -118,10 +119,9 @@ final class RateFit {
     }
     for (int position = 0; position < otherIndexes.size(); position++) {
       int index = otherIndexes.getInt(position);
-      Member member = evidence.members.get(index);
-      int cell = member.getCell();
+      int cell = cells[index];
       if (rates[cell] > 0) {
-        logSums[cell] += FastLog.log(1 + rates[cell] * member.weight / backgrounds[index]);
+        logSums[cell] += FastLog.log(1 + rates[cell] * weights[index] / backgrounds[index]);
       }
     }
     return logSums;

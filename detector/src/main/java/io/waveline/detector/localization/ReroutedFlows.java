@@ -11,9 +11,13 @@ import io.waveline.fabric.tracing.TraceStatus;
 import io.waveline.fabric.tracing.Tracer;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -42,7 +46,10 @@ final class ReroutedFlows {
   private final RoutingView routing;
   private final Tracer tracer;
   private final BitSet faultyLinks;
-  private int tracedCount;
+  private final List<Test> tests = new ArrayList<>();
+
+  /** {@code hasLeftFault} traces the earlier paths of {@code flow}. Any thread may call it. */
+  private record Test(SlowFlow flow, BooleanSupplier hasLeftFault) {}
 
   private ReroutedFlows(Observation observation, BitSet faultyLinks) {
     this.observation = observation;
@@ -55,7 +62,10 @@ final class ReroutedFlows {
    * Marks such flows of the selected {@code causes} as explained, within a bound on their number.
    */
   static void explainFlows(
-      List<WindowEvidence> causes, List<CandidateView> candidates, Observation observation) {
+      List<WindowEvidence> causes,
+      List<CandidateView> candidates,
+      CauseRates rates,
+      Observation observation) {
     BitSet faultyLinks = new BitSet();
     for (CandidateView candidate : candidates) {
       if (!observation.getTopology().isHostLink(candidate.getLink())
@@ -64,47 +74,61 @@ final class ReroutedFlows {
       }
     }
     ReroutedFlows flows = new ReroutedFlows(observation, faultyLinks);
+    BitSet blackholes = new BitSet();
     for (WindowEvidence cause : causes) {
       CandidateView candidate = cause.candidate;
+      if (observation.getTopology().isHostLink(cause.link)) {
+        continue;
+      }
       if (!candidate.hasAlarm()
           && !candidate.isCongested()
-          && !observation.getTopology().isHostLink(candidate.getLink())) {
+          && flows.tests.size() < MAX_TRACED_FLOW_COUNT) {
         if (cause.isOpaque()) {
-          flows.explainOpaqueCause(cause, causes);
+          flows.addOpaqueTests(cause, (BitSet) blackholes.clone());
         } else {
-          flows.explainCause(cause);
+          flows.addTests(cause);
         }
       }
+      blackholes.set(cause.link, sumBlockedRates(cause) >= MIN_BLOCKED_RATE);
     }
+    observation
+        .parallelism()
+        .mapElements(
+            flows.tests,
+            test -> Optional.of(test.flow).filter(_ -> test.hasLeftFault.getAsBoolean()))
+        .forEach(result -> result.ifPresent(flow -> rates.setBaselineRate(flow.index, 1)));
   }
 
   /**
    * Behind an opaque hash the earlier path is unknown, and a link that routes now avoid is left
    * with only its longest flows. A flow whose routes changed may have left any stronger cause that
-   * blocks flows between its hosts.
+   * blocks flows between its hosts. {@code blackholes} are the links of those causes.
    */
-  private void explainOpaqueCause(WindowEvidence cause, List<WindowEvidence> causes) {
-    BitSet blackholes = new BitSet();
-    causes.stream()
-        .takeWhile(other -> other != cause)
-        .filter(
-            other ->
-                !observation.getTopology().isHostLink(other.link)
-                    && sumBlockedRates(other) >= MIN_BLOCKED_RATE)
-        .forEach(other -> blackholes.set(other.link));
-    for (WindowEvidence.Member member :
-        blackholes.isEmpty() ? List.<WindowEvidence.Member>of() : cause.members) {
-      OutlierFlow record = member.flow.record;
-      if (record.durationMs() >= MIN_BACKOFF_MS
-          && member.flow.baselineRate < 1
-          && tracedCount++ < MAX_TRACED_FLOW_COUNT) {
-        FlowKey key = PossiblePaths.createKey(record, observation.getTopology());
-        if (mayHaveLeft(key, record, blackholes)
-            || mayHaveLeft(key.reverse(), record, blackholes)) {
-          member.flow.baselineRate = 1;
-        }
-      }
+  private void addOpaqueTests(WindowEvidence cause, BitSet blackholes) {
+    if (blackholes.isEmpty()) {
+      return;
     }
+    listFlows(cause, record -> record.durationMs() >= MIN_BACKOFF_MS)
+        .forEach(
+            flow -> {
+              FlowKey key = PossiblePaths.createKey(flow.record, observation.getTopology());
+              tests.add(
+                  new Test(
+                      flow,
+                      () ->
+                          mayHaveLeft(key, flow.record, blackholes)
+                              || mayHaveLeft(key.reverse(), flow.record, blackholes)));
+            });
+  }
+
+  /** Returns as many of the cause's flows that pass {@code isTested} as may still be traced. */
+  private List<SlowFlow> listFlows(WindowEvidence cause, Predicate<OutlierFlow> isTested) {
+    return cause.members.stream()
+        .map(member -> member.flow)
+        .filter(flow -> isTested.test(flow.record))
+        .distinct()
+        .limit(MAX_TRACED_FLOW_COUNT - tests.size())
+        .toList();
   }
 
   private static double sumBlockedRates(WindowEvidence cause) {
@@ -134,19 +158,18 @@ final class ReroutedFlows {
             .anyMatch(directedLink -> links.get(directedLink >> 1));
   }
 
-  private void explainCause(WindowEvidence cause) {
-    for (SlowFlow flow : cause.members.stream().map(member -> member.flow).distinct().toList()) {
-      if (flow.record.getBand() != Severity.MILD
-          && tracedCount < MAX_TRACED_FLOW_COUNT
-          && findLeftLinks(flow.record).intStream().anyMatch(faultyLinks::get)) {
-        flow.baselineRate = 1;
-      }
+  private void addTests(WindowEvidence cause) {
+    if (faultyLinks.isEmpty()) {
+      return;
+    }
+    for (SlowFlow flow : listFlows(cause, record -> record.getBand() != Severity.MILD)) {
+      tests.add(
+          new Test(flow, () -> findLeftLinks(flow.record).intStream().anyMatch(faultyLinks::get)));
     }
   }
 
   /** Returns the links that the flow's data or ACKs would have crossed earlier, and now avoid. */
   private IntSet findLeftLinks(OutlierFlow record) {
-    tracedCount++;
     IntSet links = new IntOpenHashSet(0);
     FlowKey key = PossiblePaths.createKey(record, observation.getTopology());
     long startMs =
