@@ -39,7 +39,7 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
   /**
    * How long after its onset a fault was named, if it was.
    *
-   * @param namedBy {@code alarm} or {@code link_set}
+   * @param namedBy {@code alarm}, {@code confirmed} or {@code link_set}
    * @param windowEndS in simulated time, to the end of the event's window
    * @param publishedS by the wall clock; null without pacing
    */
@@ -163,7 +163,10 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
       Optional<FeedEvent> first =
           Stream.<FeedEvent>concat(
                   raised.stream().filter(alarm -> isExplainedBy(alarm, fault)),
-                  observer.advisories().stream().filter(advisory -> namesBundle(advisory, fault)))
+                  observer.advisories().stream()
+                      .filter(
+                          advisory ->
+                              namesBundle(advisory, fault) || confirmsFault(advisory, fault)))
               .min(Comparator.comparingLong(event -> event.window().endMs()));
       if (Math.min(endMs, fault.endMs()) - fault.startMs() >= MIN_FAULT_SPAN_MS
           && first
@@ -175,7 +178,7 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
           new FaultResult(
               fault.link(),
               (fault.startMs() - schedule.simulatedStartMs()) / 1e3,
-              first.map(event -> event instanceof AlarmEvent ? "alarm" : "link_set").orElse(null),
+              first.map(Report::formatKind).orElse(null),
               first.map(event -> (event.window().endMs() - fault.startMs()) / 1e3).orElse(null),
               first
                   .filter(_ -> schedule.isPaced())
@@ -191,6 +194,19 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
 
   private static boolean isExplainedBy(AlarmEvent alarm, Fault fault) {
     return alarm.link().equals(fault.link()) && followsFault(alarm, fault);
+  }
+
+  private static String formatKind(FeedEvent event) {
+    if (event instanceof AdvisoryEvent advisory) {
+      return advisory.raisesConfirmedAdvisory() ? "confirmed" : "link_set";
+    }
+    return "alarm";
+  }
+
+  private static boolean confirmsFault(AdvisoryEvent advisory, Fault fault) {
+    return advisory.raisesConfirmedAdvisory()
+        && advisory.links().equals(List.of(fault.link()))
+        && followsFault(advisory, fault);
   }
 
   /** The members of a bundle that no record tells apart are the most exact answer possible. */

@@ -26,11 +26,15 @@ class ReportTest {
     "L1 L2, raised,     link_set,     L2,       30000,  false",
     "L1 L2, raised,     switch,       L1 L2,    30000,  false",
     "L1 L2, raised,     host_or_link, L1,       30000,  false",
+    "'',    confirmed,  suspected_fault, L1,    30000,  true",
+    "'',    confirmed,  suspected_fault, L2,    30000,  false",
+    "'',    confirmed,  suspected_fault, L1,    135000, false",
+    "'',    raised,     suspected_fault, L1,    30000,  false",
     "L1 L2, superseded, link_set,     L1 L2,    30000,  false",
     "L1 L2, raised,     link_set,     L1 L2,    10000,  false",
     "L1 L2, raised,     link_set,     L1 L2,    135000, false"
   })
-  void acceptsOnlyATimelyAdvisoryOfABundleWhoseMembersNoRecordNames(
+  void acceptsOnlyATimelyAdvisoryThatIsConfirmedOrNamesUnreportedMembers(
       String members, String type, String cause, String links, long endMs, boolean isAccepted) {
     AdvisoryEvent advisory =
         Json.MAPPER.convertValue(
@@ -40,7 +44,9 @@ class ReportTest {
                 "coverage",
                 1,
                 "type",
-                type,
+                type.replace("confirmed", "raised"),
+                "confirmed",
+                type.equals("confirmed"),
                 "cause",
                 cause,
                 "links",

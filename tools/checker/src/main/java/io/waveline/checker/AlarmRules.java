@@ -130,14 +130,33 @@ final class AlarmRules {
         .orElse(null);
   }
 
-  /** Returns the first alarm raised for the fault, or else an earlier one that outlasted it. */
+  /**
+   * Returns the first alarm raised for the fault, or else an earlier one that outlasted it. On a
+   * host link, a confirmed advisory of exactly that link takes the place of a missing alarm.
+   */
   @Nullable Entry findAlarm(LinkFault fault) {
+    Entry alarm =
+        findRaisedEvent(
+            fault,
+            history.alarms.getEntries().stream()
+                .filter(entry -> getLink(entry.line()).equals(fault.getLinkId())));
+    if (alarm != null || !history.workload.isOnHostLink(fault)) {
+      return alarm;
+    }
+    return findRaisedEvent(
+        fault,
+        history.advisories.getEntries().stream()
+            .filter(entry -> entry.line().path("links").size() == 1)
+            .filter(entry -> entry.line().at("/links/0").asString("").equals(fault.getLinkId()))
+            .filter(
+                entry ->
+                    !isRaised(entry.line()) || entry.line().path("confirmed").asBoolean(false)));
+  }
+
+  private @Nullable Entry findRaisedEvent(LinkFault fault, Stream<Entry> linkEntries) {
     Entry openAlarm = null;
-    for (Entry entry : history.alarms.getEntries()) {
+    for (Entry entry : linkEntries.toList()) {
       JsonNode event = entry.line();
-      if (!getLink(event).equals(fault.getLinkId())) {
-        continue;
-      }
       if (isRaised(event) && isCausedBy(event, fault)) {
         return entry;
       }

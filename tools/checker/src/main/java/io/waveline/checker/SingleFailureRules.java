@@ -88,9 +88,10 @@ final class SingleFailureRules {
       return nowMs;
     }
     long offset = alarm.line().path("offset").asLong(0);
+    Deliveries deliveries =
+        alarm.line().has("links") ? history.advisoryDeliveries : history.alarmDeliveries;
     return hasWebhook
-        ? Math.max(
-            alarm.observedMs(), history.alarmDeliveries.findFirstReceiptMs(offset).orElse(nowMs))
+        ? Math.max(alarm.observedMs(), deliveries.findFirstReceiptMs(offset).orElse(nowMs))
         : alarm.observedMs();
   }
 }

@@ -24,7 +24,10 @@ final class Workload {
 
   /** How a fault hurts the flows whose data crosses its link, in either direction. */
   enum FaultKind {
-    /** Retransmission timeouts on about 70% of the flows. It must raise an alarm. */
+    /**
+     * Retransmission timeouts on about 70% of the flows. It needs an alarm, or on a host link a
+     * confirmed advisory.
+     */
     LOSS,
     /** A throughput ceiling on a host link. A shaper can cause it too, so an advisory suffices. */
     CEILING,
@@ -113,8 +116,11 @@ final class Workload {
    * Returns whether a host could cause the records of {@code fault}, so that an advisory names it.
    */
   boolean isAmbiguous(LinkFault fault) {
-    return fault.kind() != FaultKind.LOSS
-        && fault.link() < fabric.rackCount() * Fabric.HOSTS_PER_RACK;
+    return fault.kind() != FaultKind.LOSS && isOnHostLink(fault);
+  }
+
+  boolean isOnHostLink(LinkFault fault) {
+    return fault.link() < fabric.rackCount() * Fabric.HOSTS_PER_RACK;
   }
 
   private LinkFault createFault(FaultKind kind, int link, long timeMs) {
