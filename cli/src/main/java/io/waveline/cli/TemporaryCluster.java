@@ -6,23 +6,15 @@ import io.waveline.server.local.LocalCluster;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A temporary directory with a local cluster on free ports; both are removed, also on Ctrl-C. */
 public final class TemporaryCluster implements AutoCloseable {
-  /** The range lies below Linux's ephemeral ports, which outgoing connections may take. */
-  private static final int MIN_PORT = 24_000;
-
-  private static final int MAX_PORT = 32_000;
   private static final int PORTS_PER_NODE = 3;
 
   private final Path root = Files.createTempDirectory("waveline-");
@@ -86,17 +78,6 @@ public final class TemporaryCluster implements AutoCloseable {
   }
 
   static int findFreePorts(int portCount) throws IOException {
-    int basePort = ThreadLocalRandom.current().nextInt(MIN_PORT, (MIN_PORT + MAX_PORT) / 2);
-    for (int port = basePort; port < basePort + portCount; port++) {
-      try {
-        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
-      } catch (BindException inUse) {
-        if (port >= MAX_PORT) {
-          throw inUse;
-        }
-        basePort = port + 1;
-      }
-    }
-    return basePort;
+    return PortBlocks.reservePorts(portCount);
   }
 }
