@@ -133,7 +133,9 @@ public final class DeficitMonitor {
     for (PathSegment passage : passages) {
       long crossingCost =
           CROSSING_COST
-              + (passage.hasDeficit() ? DeficitHistory.WINDOW_COUNT * SiteEvidence.MEMBER_COST : 0);
+              + (passage.hasDeficit()
+                  ? (long) DeficitHistory.WINDOW_COUNT * SiteEvidence.MEMBER_COST
+                  : 0);
       costsByPair.merge(passage.hashHosts(), crossingCost * passage.crossings().size(), Long::sum);
     }
     Set<Integer> admittedPairs =

@@ -2,10 +2,7 @@ package io.waveline.detector.localization;
 
 import io.waveline.detector.budget.Stage;
 import io.waveline.detector.budget.WorkBudget;
-import io.waveline.detector.localization.LocationEvidence.Comparison;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -118,7 +115,7 @@ final class CauseSelection {
         .forEach(CauseSelection::refitCause);
   }
 
-  private static long estimateRefitCost(WindowEvidence cause) {
+  static long estimateRefitCost(WindowEvidence cause) {
     return cause.estimateFitCost() + 2 * cause.estimateUpdateCost();
   }
 
@@ -129,60 +126,6 @@ final class CauseSelection {
       cause.addRates();
     } else {
       cause.deselectCause();
-    }
-  }
-
-  /**
-   * Refitting one cause at a time cannot move the slow flows from a cause that was selected first
-   * to a better one, and the order persists through the priorities. So the two are exchanged here,
-   * and no exchange is undone in the same window.
-   *
-   * @param causes compared with their alternatives, and ordered strongest first
-   * @return the links that have replaced a cause
-   */
-  BitSet exchangeCauses(List<WindowEvidence> causes, Int2ObjectMap<WindowEvidence> evidenceByLink) {
-    BitSet promotedLinks = new BitSet();
-    BitSet replacedLinks = new BitSet();
-    for (WindowEvidence cause : causes) {
-      if (cause.isPresumedCause || promotedLinks.get(cause.link)) {
-        continue;
-      }
-      LocationEvidence earlier = cause.candidate.getLocation();
-      cause.comparisons.stream()
-          .filter(
-              comparison ->
-                  comparison.advantage() > 0
-                      && comparison.advantage() + earlier.getAdvantage(comparison.link())
-                          >= LocationEvidence.MARGIN)
-          .max(Comparator.comparingDouble(Comparison::advantage))
-          .map(comparison -> evidenceByLink.get(comparison.link()))
-          .filter(
-              alternative ->
-                  !replacedLinks.get(alternative.link)
-                      && budget.admitTask(
-                          Stage.SELECTION,
-                          estimateRefitCost(cause) + estimateRefitCost(alternative)))
-          .ifPresent(
-              alternative -> {
-                exchangeCause(cause, alternative);
-                promotedLinks.set(alternative.link);
-                replacedLinks.set(cause.link);
-              });
-    }
-    return promotedLinks;
-  }
-
-  private static void exchangeCause(WindowEvidence cause, WindowEvidence alternative) {
-    cause.removeRates();
-    alternative.removeRates();
-    alternative.fitRates();
-    alternative.addRates();
-    cause.fitRates();
-    cause.addRates();
-    float priority = cause.candidate.getPriority();
-    if (priority > alternative.candidate.getPriority()) {
-      cause.candidate.getCauseHistory().priority = alternative.candidate.getPriority();
-      alternative.candidate.getCauseHistory().priority = priority;
     }
   }
 

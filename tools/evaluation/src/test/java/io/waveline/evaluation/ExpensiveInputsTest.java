@@ -129,9 +129,9 @@ class ExpensiveInputsTest {
             window -> window.verdict.encode().length);
 
     for (ToIntFunction<AnalyzedWindow> size : sizes) {
-      int earlierBytes = windows.stream().limit(2 * thirdCount).mapToInt(size).max().orElseThrow();
+      int earlierBytes = windows.stream().limit(2L * thirdCount).mapToInt(size).max().orElseThrow();
       // Growth at a constant rate would add a half.
-      assertThat(windows.stream().skip(2 * thirdCount).mapToInt(size).max().orElseThrow())
+      assertThat(windows.stream().skip(2L * thirdCount).mapToInt(size).max().orElseThrow())
           .isLessThan(earlierBytes + earlierBytes / 4);
     }
   }
