@@ -117,7 +117,7 @@ public final class CoverageEstimator {
    * The first phase. {@code headers} may include those of other partitions.
    *
    * @param tallies of this partition's exporters, sorted by stream
-   * @param remoteRecords of the whole fabric
+   * @param remoteRecords with at least this partition's racks
    */
   public CoverageSums observeWindow(
       WindowContext context,

@@ -111,15 +111,30 @@ public final class RemoteRecords {
     if (rack != Topology.NONE) {
       long hash = HashCommon.murmurHash3(seed + HashCommon.murmurHash3((long) exporter));
       addSample(rack, 1, hash << Integer.SIZE | exporter);
+      totalCount++;
       volumes.addRecord(rack, weight);
     }
   }
 
   public void addAll(RemoteRecords other) {
+    addRacks(other, 0, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns what the coverage of the switches from {@code firstRack} up to {@code endRack} reads.
+   */
+  public RemoteRecords selectRacks(int firstRack, int endRack) {
+    RemoteRecords selected = new RemoteRecords();
+    selected.addRacks(this, firstRack, endRack);
+    return selected;
+  }
+
+  private void addRacks(RemoteRecords other, int firstRack, int endRack) {
     other
-        .listRacks()
+        .listRacks(firstRack, endRack)
         .forEach(rack -> addSample(rack, other.samples[2 * rack], other.samples[2 * rack + 1]));
-    volumes.addAll(other.volumes);
+    totalCount += other.totalCount;
+    volumes.addRacks(other.volumes, firstRack, endRack);
     exporters.or(other.exporters);
   }
 
@@ -130,11 +145,11 @@ public final class RemoteRecords {
     samples[2 * rack + 1] =
         samples[2 * rack] == 0 ? minKey : Math.min(minKey, samples[2 * rack + 1]);
     samples[2 * rack] += count;
-    totalCount += count;
   }
 
-  private IntStream listRacks() {
-    return IntStream.range(0, samples.length / 2).filter(rack -> samples[2 * rack] > 0);
+  private IntStream listRacks(int firstRack, int endRack) {
+    return IntStream.range(firstRack, Math.min(endRack, samples.length / 2))
+        .filter(rack -> samples[2 * rack] > 0);
   }
 
   Sample getSample(int rack) {
@@ -152,12 +167,13 @@ public final class RemoteRecords {
   }
 
   public void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(listRacks().count());
-    for (int rack : listRacks().toArray()) {
+    int[] racks = listRacks(0, Integer.MAX_VALUE).toArray();
+    writer.writeVarLong(racks.length);
+    for (int rack : racks) {
       Sample sample = getSample(rack);
       writer.writeVarLong(rack).writeVarLong(sample.count).writeLong(sample.minKey);
     }
-    volumes.writeTo(writer);
+    volumes.writeTo(writer.writeVarLong(totalCount));
     writer.writeBytes(exporters.toByteArray());
   }
 
@@ -166,6 +182,7 @@ public final class RemoteRecords {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       records.addSample(reader.readVarInt(), reader.readVarInt(), reader.readLong());
     }
+    records.totalCount = reader.readVarLong();
     records.volumes.readVolumes(reader);
     records.exporters.or(BitSet.valueOf(reader.readBytes()));
     return records;

@@ -26,9 +26,10 @@ final class RemoteVolumes {
     totalCount += weight;
   }
 
-  void addAll(RemoteVolumes other) {
+  /** Adds the total of {@code other}, and the volumes of the racks in a range. */
+  void addRacks(RemoteVolumes other, int firstRack, int endRack) {
     other
-        .listRacks()
+        .listRacks(firstRack, endRack)
         .forEach(rack -> addSums(rack, other.sums[2 * rack], other.sums[2 * rack + 1]));
     totalCount += other.totalCount;
   }
@@ -41,8 +42,9 @@ final class RemoteVolumes {
     sums[2 * rack + 1] += variance;
   }
 
-  private IntStream listRacks() {
-    return IntStream.range(0, sums.length / 2).filter(rack -> sums[2 * rack] > 0);
+  private IntStream listRacks(int firstRack, int endRack) {
+    return IntStream.range(firstRack, Math.min(endRack, sums.length / 2))
+        .filter(rack -> sums[2 * rack] > 0);
   }
 
   Volume getVolume(int rack) {
@@ -56,8 +58,9 @@ final class RemoteVolumes {
   }
 
   void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(listRacks().count());
-    for (int rack : listRacks().toArray()) {
+    int[] racks = listRacks(0, Integer.MAX_VALUE).toArray();
+    writer.writeVarLong(racks.length);
+    for (int rack : racks) {
       Volume volume = getVolume(rack);
       writer.writeVarLong(rack).writeVarLong(volume.recordCount).writeVarLong(volume.variance);
     }

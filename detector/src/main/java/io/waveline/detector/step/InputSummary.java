@@ -6,6 +6,7 @@ import io.waveline.common.ContentHash;
 import io.waveline.coverage.CoverageEstimator;
 import io.waveline.coverage.RemoteRecords;
 import io.waveline.coverage.StreamTally;
+import io.waveline.detector.partition.IndexRange;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.fabric.Topology;
 import java.util.ArrayList;
@@ -105,6 +106,7 @@ record InputSummary(
     List<SflowHistory> agents = changedAgents.splitByPartition(topology, layout);
     for (int index = 0; index < exporterParts.size(); index++) {
       int partition = index;
+      IndexRange switches = layout.getSwitches(partition);
       new InputSummary(
               new ContentHash(0, 0),
               encodedTallies.stream()
@@ -112,7 +114,7 @@ record InputSummary(
                   .toList(),
               agents.get(partition),
               new RejectedMessages(),
-              remoteRecords)
+              remoteRecords.selectRacks(switches.start(), switches.end()))
           .writeTo(exporterParts.get(partition));
     }
   }
