@@ -33,6 +33,17 @@ reports. They cannot pass with neither.
 `DrainInputsPropertyTest` runs 24 drains on four seeds, with and without exporters, member fields, records and port status. No
 state is ahead of the truth or of the run with all inputs.
 
+The gain was first tested in each window alone, which missed drains of quiet cables. It is now tested on the mean of the windows
+without records. In 4,000 Poisson trials of two equal cables with four windows of baseline:
+
+| Records of the cable in a window | Drains seen in 30 s, alone and as a mean | Blackholes taken for a drain in 10 minutes |
+| --- | --- | --- |
+| 10 | 49%, 65% | 0.4%, 0.03% |
+| 20 | 88%, 97% | 0.5%, 0.03% |
+| 40 | 98%, 99.7% | 0.03%, 0 |
+
+Real traffic is burstier than that, and was not measured.
+
 ## Alarms
 
 Alarms do not follow the invariant: outside maintenance, one ends as `drained` when its cable is idle and its harm has stopped. That

@@ -477,6 +477,7 @@ final class DrainObserverTest {
     Consumer<RedundantFabric.Flow> fault = RedundantFabric.delayLink("h7-1");
     DrainProgress drain = requestAfterAlarm(fabric, fault, "h7-1");
     fabric.runWindows(4, fault).downLinks.add("h7-1");
+    reportState(source, drain, State.DRAINED);
     fabric.runWindows(16, RedundantFabric.HEALTHY).downLinks.clear();
     assertThat(drain.getState()).isEqualTo(State.DRAINED);
     reportState(source, drain, State.RETURNED);

@@ -383,13 +383,17 @@ public final class CableMonitor implements FaultSource {
     return Optional.ofNullable(conclusions.get(link));
   }
 
-  /** Returns whether {@code link} is silent, and its flows have moved to other links. */
+  /**
+   * Returns whether {@code link} is silent, and its flows have moved to other links. One chance
+   * gain marks a link as moved for good, so a named link needs that gain at present.
+   */
   public boolean isVacated(int link) {
     FlowDeficit deficit = deficits.get(link);
     return deficit != null
         && deficit.kind() == FlowDeficit.Kind.SILENCE
         && !deficit.isProven()
-        && getHistory(link).isMoved;
+        && getHistory(link).isMoved
+        && (!getHistory(link).isNamed || getHistory(link).hasMovedFlows(deficit));
   }
 
   /** Forgets the windows of {@code link} so far, but not its usual counts. */

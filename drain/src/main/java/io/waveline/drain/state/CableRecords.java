@@ -6,8 +6,10 @@ import java.util.stream.IntStream;
 /**
  * The records of a window that name a cable of a bundle or of a multihomed host, and those that
  * name its siblings. No route shows the drain of such a cable.
+ *
+ * @param windowCount the windows of which the counts are the mean
  */
-public record CableRecords(List<Direction> directions) {
+public record CableRecords(List<Direction> directions, int windowCount) {
   /** Of a link without siblings, or of a window that may lack some of those records. */
   public static final CableRecords NONE = new CableRecords(List.of());
 
@@ -20,8 +22,12 @@ public record CableRecords(List<Direction> directions) {
   private static final double MIN_GAIN_SHARE = 0.25;
   private static final double MIN_GAIN_DEVIATIONS = 2.5;
 
-  /** The weight of a window in a moving average. */
-  private static final double LEARNING_RATE = 0.25;
+  /** Over more windows, the mean becomes a moving average. */
+  private static final int MAX_WINDOW_COUNT = 8;
+
+  public CableRecords(List<Direction> directions) {
+    this(directions, 1);
+  }
 
   public record Direction(double ownCount, double siblingCount) {
     private boolean hasGainOver(Direction baseline) {
@@ -45,17 +51,17 @@ public record CableRecords(List<Direction> directions) {
    * baseline}.
    */
   boolean showsMovedTraffic(CableRecords baseline) {
-    return !showsTraffic()
-        && directions.size() == baseline.directions.size()
+    return directions.size() == baseline.directions.size()
         && IntStream.range(0, directions.size())
             .anyMatch(index -> directions.get(index).hasGainOver(baseline.directions.get(index)));
   }
 
-  /** Returns this moving average after {@code window}. */
+  /** Returns this mean after {@code window}. */
   CableRecords learnWindow(CableRecords window) {
     if (directions.size() != window.directions.size()) {
       return window;
     }
+    int count = Math.min(windowCount + 1, MAX_WINDOW_COUNT);
     return new CableRecords(
         IntStream.range(0, directions.size())
             .mapToObj(
@@ -63,10 +69,10 @@ public record CableRecords(List<Direction> directions) {
                   Direction mean = directions.get(index);
                   Direction latest = window.directions.get(index);
                   return new Direction(
-                      mean.ownCount + LEARNING_RATE * (latest.ownCount - mean.ownCount),
-                      mean.siblingCount
-                          + LEARNING_RATE * (latest.siblingCount - mean.siblingCount));
+                      mean.ownCount + (latest.ownCount - mean.ownCount) / count,
+                      mean.siblingCount + (latest.siblingCount - mean.siblingCount) / count);
                 })
-            .toList());
+            .toList(),
+        count);
   }
 }

@@ -68,6 +68,9 @@ public final class DrainProgress {
   /** The mean of the latest windows before the drain in which records named the cable. */
   private @Nullable CableRecords cableBaseline;
 
+  /** The mean of the windows since then. */
+  private @Nullable CableRecords silentMean;
+
   /** The time of the holder's latest report, until the windows have caught up with it. */
   private @Nullable Long unsettledReportMs;
 
@@ -128,6 +131,7 @@ public final class DrainProgress {
     transitionWindowCount = 0;
     unsettledReportMs = null;
     isStateReported = null;
+    silentMean = null;
     cableBaseline = newState == State.GRANTED ? cableBaseline : null;
     after = DrainTraffic.ZERO;
     before = newState.isOpen() ? before : DrainTraffic.ZERO;
@@ -203,7 +207,7 @@ public final class DrainProgress {
   public boolean advanceWindow(DrainObservation observation, long observedMs) {
     State previousState = state;
     boolean hadOutcome = outcome != null;
-    Service service = hasMovedTraffic(observation) ? Service.OUT_OF_SERVICE : observation.service();
+    Service service = resolveService(observation);
     Service nextService = state == State.DRAINED ? Service.IN_SERVICE : Service.OUT_OF_SERVICE;
     if (unsettledReportMs != null) {
       settleReport(service == nextService, observedMs - unsettledReportMs);
@@ -229,12 +233,17 @@ public final class DrainProgress {
     return state != previousState || hadOutcome != (outcome != null);
   }
 
-  private boolean hasMovedTraffic(DrainObservation observation) {
+  /**
+   * Adds the window to {@link #silentMean}, and returns the service with any move of the traffic.
+   */
+  private Service resolveService(DrainObservation observation) {
     CableRecords records = observation.cableRecords();
-    return observation.service() == Service.UNKNOWN
-        && records != null
-        && cableBaseline != null
-        && records.showsMovedTraffic(cableBaseline);
+    if (observation.service() != Service.UNKNOWN || records == null || cableBaseline == null) {
+      silentMean = null;
+      return observation.service();
+    }
+    silentMean = silentMean == null ? records : silentMean.learnWindow(records);
+    return silentMean.showsMovedTraffic(cableBaseline) ? Service.OUT_OF_SERVICE : Service.UNKNOWN;
   }
 
   /** Skips the windows before a report, and those in which routes and flows still converge. */
