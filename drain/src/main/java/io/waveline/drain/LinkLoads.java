@@ -96,17 +96,23 @@ final class LinkLoads {
           double maxGbps = 0;
           double totalGbps = 0;
           for (int downlink : listLinks(device, -1)) {
-            budget.spendOperations(LOAD_UPDATE_COST);
             double gbps =
-                getSpeedGbps(downlink)
-                    * Math.max(
-                        getBaselineUtilization(downlink ^ direction),
-                        measurements.getLatestUtilization(downlink ^ direction));
+                topology.getTier(device) > 2
+                    ? getLoadGbps(downlink ^ direction)
+                    : estimateSingleLink(downlink ^ direction);
             maxGbps = Math.max(maxGbps, gbps);
             totalGbps += gbps;
           }
           return totalGbps > 0 ? maxGbps / totalGbps : 1;
         });
+  }
+
+  /** Is noisier than {@link #getLoadGbps}, but reads no parallel link. Racks are many. */
+  private double estimateSingleLink(int directedLink) {
+    budget.spendOperations(LOAD_UPDATE_COST);
+    return getSpeedGbps(directedLink)
+        * Math.max(
+            getBaselineUtilization(directedLink), measurements.getLatestUtilization(directedLink));
   }
 
   /**

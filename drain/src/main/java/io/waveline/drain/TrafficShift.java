@@ -316,7 +316,7 @@ final class TrafficShift {
       double changeGbps = changes.remove(device);
       if (topology.getTier(device) > 1
           && Math.abs(changeGbps) > minGbps
-          && (topology.getTier(device) > 2 || mayLoadOneRack(device, changeGbps))) {
+          && mayConcentrate(device, changeGbps)) {
         divideChange(
             device,
             -1,
@@ -334,11 +334,14 @@ final class TrafficShift {
     }
   }
 
-  /** Spares a pass over a pod's racks. The factor allows for the traffic that other links move. */
-  private boolean mayLoadOneRack(int device, double changeGbps) {
-    return changeGbps > 0
-        && 2 * changeGbps * fabric.loads.findMaxDownlinkShare(device, direction)
-            > MIN_FAR_SHARE * movedGbps;
+  /**
+   * Returns false if the traffic spreads over so many switches below {@code device} that none gets
+   * {@link #MIN_FAR_SHARE}. Above the racks, the shares from all switches of a tier add up.
+   */
+  private boolean mayConcentrate(int device, double changeGbps) {
+    double gbps = topology.getTier(device) > 2 ? movedGbps : changeGbps;
+    return gbps > 0
+        && gbps * fabric.loads.findMaxDownlinkShare(device, direction) > MIN_FAR_SHARE * movedGbps;
   }
 
   private interface ChangeConsumer {
