@@ -77,8 +77,7 @@ public final class DrainAnalysis {
       WindowScope scope, Observation observation, CounterMap statistics, BitSet candidateLinks) {
     Topology topology = observation.getTopology();
     Watchlist watchlist = scope.getState().watchlist();
-    BitSet impairedLinks = new BitSet();
-    watchlist.getAdvisories().listLeadingLinks(topology).forEach(impairedLinks::set);
+    BitSet impairedLinks = watchlist.getAdvisories().findNamedLinks(topology);
     watchlist.listOpenAlarms().alarms().forEach(alarm -> impairedLinks.set(alarm.link()));
     BitSet requestedLinks = new BitSet();
     IntStream.concat(

@@ -31,6 +31,7 @@ class DetectorTest {
 
   @Test
   void namesAnUplinkWithItsEvidenceAndNothingElse() {
+    LongFlows.addSlices(fabric);
     warmUp().runWindows(TestFabric.ALARM_WINDOWS, slowLink(UPLINK));
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
     AlarmChange alarm = fabric.verdicts.getLast().alarmChanges().getFirst();

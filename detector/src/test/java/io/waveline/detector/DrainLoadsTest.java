@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.LinkExplanation;
 import io.waveline.window.verdict.Verdict;
@@ -99,7 +98,7 @@ class DrainLoadsTest {
   @Test
   void awaitsAWholeExportPeriodAfterAnUpgrade() {
     addTraffic(2, "10.0.2.1", "10.0.4.1", window -> window % 12 == 11 ? 12 * 108 : 0);
-    raiseAlarm();
+    raiseAlarmWithoutLongFlows();
     fabric.runWindows(4, TestFabric.slowLink(UPLINK));
     // An earlier release wrote no such section.
     fabric.checkpoint =
@@ -111,11 +110,29 @@ class DrainLoadsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "feeds-2", message = "advice before the first burst")
   void awaitsAWholeExportPeriodInANewCluster() {
     addTraffic(2, "10.0.2.1", "10.0.4.1", window -> window % 22 == 21 ? 22 * 108 : 0);
 
-    assertThat(raiseAlarm().safeToDrain()).as("advice before the first burst").isFalse();
+    assertThat(raiseAlarmWithoutLongFlows().safeToDrain())
+        .as("advice before the first burst")
+        .isFalse();
+  }
+
+  /** The alarm is raised before the 18th window. Without a slice, the wait is 90 s. */
+  @ParameterizedTest
+  @CsvSource({"0, 18", "10, 15", "85, 17"})
+  void awaitsTheActiveTimeoutThatRecordsShow(int timeoutSeconds, int expectedWindowCount) {
+    if (timeoutSeconds > 0) {
+      LongFlows.addSlices(fabric, timeoutSeconds);
+    }
+    fabric.runWindows(12, TestFabric.HEALTHY).runWindows(3, TestFabric.slowLink(UPLINK));
+
+    while (!getLatestAdvice().safeToDrain() && fabric.verdicts.size() < 30) {
+      assertThat(getLatestAdvice().drainReason()).contains("a whole active timeout");
+      fabric.runWindows(1, TestFabric.slowLink(UPLINK));
+    }
+
+    assertThat(fabric.verdicts).hasSize(expectedWindowCount);
   }
 
   private void assertUnsafeUntilTheNextBurst() {
@@ -212,6 +229,11 @@ class DrainLoadsTest {
   }
 
   private AlarmChange raiseAlarm() {
+    LongFlows.addSlices(fabric);
+    return raiseAlarmWithoutLongFlows();
+  }
+
+  private AlarmChange raiseAlarmWithoutLongFlows() {
     fabric.runWindows(12, TestFabric.HEALTHY).runWindows(8, TestFabric.slowLink(UPLINK));
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
     return fabric.verdicts.stream()

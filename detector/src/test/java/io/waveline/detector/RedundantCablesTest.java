@@ -27,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RedundantCablesTest {
   private static final int HEALTHY_WINDOWS = 14;
 
+  /** No record of the fixture shows an active timeout, so drain advice waits this long. */
+  private static final int EXPORT_WAIT_WINDOWS = 18;
+
   @ParameterizedTest
   @CsvSource({
     "2, -1, h7-1, Host h7 would keep 1 of its 2 links",
@@ -39,7 +42,7 @@ final class RedundantCablesTest {
       int leavesPerRack, int activeCable, String link, String drainReason) {
     RedundantFabric fabric = new RedundantFabric(leavesPerRack);
     fabric.activeCable = activeCable;
-    fabric.runWindows(HEALTHY_WINDOWS, HEALTHY).runUntilAlarmChange(delayLink(link));
+    fabric.runWindows(EXPORT_WAIT_WINDOWS, HEALTHY).runUntilAlarmChange(delayLink(link));
     assertThat(fabric.listAlarmChanges()).containsExactly(link + " raised");
     assertThat(getFirstAlarm(fabric).drainReason()).startsWith(drainReason);
   }

@@ -78,6 +78,7 @@ class WrongInputsTest {
 
   @Test
   void advisesADrainOnceTheOperatorHasVerifiedTheOrder() {
+    LongFlows.addSlices(fabric);
     fabric.reportsInterfaces = false;
     fabric.isEcmpVerified = true;
     AlarmChange alarm = raiseAlarm();

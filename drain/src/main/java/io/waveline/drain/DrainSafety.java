@@ -37,7 +37,7 @@ public final class DrainSafety {
         .filter(device -> !topology.isHost(device))
         .mapToLong(
             device ->
-                topology.getPortCount(device)
+                topology.getPortCount(device) / 4
                     + routing.getForwarding().tables()[device].runStarts.length)
         .sum();
   }

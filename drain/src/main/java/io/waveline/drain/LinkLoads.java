@@ -28,7 +28,7 @@ final class LinkLoads {
   private final Int2DoubleMap gbpsByLink = new Int2DoubleOpenHashMap();
 
   /** By twice the switch plus the direction. */
-  private final Int2DoubleMap maxDownlinkShares = new Int2DoubleOpenHashMap();
+  private final Int2ObjectMap<DownlinkLoads> downlinkLoads = new Int2ObjectOpenHashMap<>();
 
   /** By three times the device plus the tier step. */
   private final Int2ObjectMap<int[]> linksByTier = new Int2ObjectOpenHashMap<>();
@@ -37,6 +37,8 @@ final class LinkLoads {
   private int[] busyLinks = {};
 
   private double busyLimit = Double.POSITIVE_INFINITY;
+
+  private record DownlinkLoads(double maxGbps, double totalGbps) {}
 
   LinkLoads(RoutingView routing, FabricLoads measurements, OperationBudget budget) {
     this.routing = routing;
@@ -90,7 +92,26 @@ final class LinkLoads {
    * {@code direction} is 0 for what it sends, and 1 for what it receives.
    */
   double findMaxDownlinkShare(int device, int direction) {
-    return maxDownlinkShares.computeIfAbsent(
+    DownlinkLoads sums = getDownlinkLoads(device, direction);
+    return sums.totalGbps > 0 ? sums.maxGbps / sums.totalGbps : 1;
+  }
+
+  /**
+   * Returns the larger share of a rack's uplink, in either direction, in its upper switch's load.
+   */
+  double computeRackShare(int link) {
+    int device = topology.getTargetDevice(2 * link);
+    double share = 0;
+    for (int direction = 0; direction < 2; direction++) {
+      double totalGbps = getDownlinkLoads(device, direction).totalGbps;
+      double gbps = estimateSingleLink((2 * link + 1) ^ direction);
+      share = Math.max(share, totalGbps > 0 ? gbps / totalGbps : 1);
+    }
+    return share;
+  }
+
+  private DownlinkLoads getDownlinkLoads(int device, int direction) {
+    return downlinkLoads.computeIfAbsent(
         2 * device + direction,
         (int _) -> {
           double maxGbps = 0;
@@ -103,7 +124,7 @@ final class LinkLoads {
             maxGbps = Math.max(maxGbps, gbps);
             totalGbps += gbps;
           }
-          return totalGbps > 0 ? maxGbps / totalGbps : 1;
+          return new DownlinkLoads(maxGbps, totalGbps);
         });
   }
 

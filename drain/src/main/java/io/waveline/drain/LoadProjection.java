@@ -12,9 +12,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +26,25 @@ import org.jspecify.annotations.Nullable;
  * one projection. A variant for other links at one device holds only its differences from that.
  */
 final class LoadProjection {
-  /** The moved traffic of one link. {@code shifts} is kept only for a reserved link. */
-  private record MovedTraffic(int[] links, double[] gainsGbps, List<TrafficShift> shifts) {
-    static final MovedTraffic NONE = new MovedTraffic(new int[0], new double[0], List.of());
+  /** The Gbit/s that some directed links gain. */
+  private record Gains(int[] links, double[] gbps) {
+    static Gains sumShifts(List<TrafficShift> shifts) {
+      Int2DoubleMap sums = TrafficShift.sumAllGains(shifts);
+      return new Gains(sums.keySet().toIntArray(), sums.values().toDoubleArray());
+    }
   }
+
+  /**
+   * The moved traffic of one link.
+   *
+   * @param shareByGains its share of each of the gains, which several links may have in common
+   * @param shifts kept only for a reserved link
+   */
+  private record MovedTraffic(Map<Gains, Double> shareByGains, List<TrafficShift> shifts) {
+    static final MovedTraffic NONE = new MovedTraffic(Map.of(), List.of());
+  }
+
+  private record StartedShift(int link, TrafficShift shift) {}
 
   final RoutingView routing;
   final LinkLoads loads;
@@ -59,7 +78,7 @@ final class LoadProjection {
     parent = null;
     replacedLinks = new BitSet();
     unavailableLinks.stream().filter(this::hasReplacement).forEach(replacedLinks::set);
-    replacedLinks.stream().forEach(this::moveTraffic);
+    moveTraffic(replacedLinks.stream());
   }
 
   private LoadProjection(LoadProjection parent, BitSet unavailableLinks, BitSet changedLinks) {
@@ -84,11 +103,16 @@ final class LoadProjection {
                 TrafficShift.getForkKey(topology, directedLink), IntList.of()));
       }
     }
+    Map<Gains, Double> formerShares = new LinkedHashMap<>();
     for (int link : affectedLinks) {
-      addGains(parent.getMovedTraffic(link), -1, gains);
+      parent
+          .getMovedTraffic(link)
+          .shareByGains
+          .forEach((part, share) -> formerShares.merge(part, -share, Double::sum));
       movedTrafficByLink.put(link, MovedTraffic.NONE);
     }
-    affectedLinks.intStream().filter(replacedLinks::get).forEach(this::moveTraffic);
+    formerShares.forEach((part, share) -> addGains(part, share, gains));
+    moveTraffic(affectedLinks.intStream().filter(replacedLinks::get));
   }
 
   /** Returns the projection for {@code otherLinks}, which differ only at one device. */
@@ -105,30 +129,68 @@ final class LoadProjection {
         .anyMatch(other -> !unavailableLinks.get(other >> 1));
   }
 
-  private void moveTraffic(int link) {
-    if (loads.getLoadGbps(2 * link) + loads.getLoadGbps(2 * link + 1) == 0) {
-      return;
+  /**
+   * A switch that is unavailable takes an uplink from every rack of its pod. The traffic of those
+   * racks goes the same ways, so their sum is followed once. A large rack is followed alone, since
+   * it would count as a far end of its own traffic.
+   */
+  private void moveTraffic(IntStream links) {
+    TrafficShift.Fabric fabric = createFabric(Topology.NONE, /* isWorstCase= */ true);
+    Map<IntList, List<StartedShift>> shiftsByNextHops = new LinkedHashMap<>();
+    for (int link : links.toArray()) {
+      if (loads.getLoadGbps(2 * link) + loads.getLoadGbps(2 * link + 1) == 0) {
+        continue;
+      }
+      List<TrafficShift> shifts = TrafficShift.startShifts(fabric, link);
+      int upperSwitch = topology.getTargetDevice(2 * link);
+      boolean isSummed =
+          !reservedLinks.get(link)
+              && topology.getTier(topology.getSourceDevice(2 * link)) == 1
+              && topology.getTier(upperSwitch) == 2
+              && loads.computeRackShare(link) <= TrafficShift.MIN_FAR_SHARE;
+      for (TrafficShift shift : shifts) {
+        if (!isSummed) {
+          addForks(shift.followTraffic(), link);
+        } else if (shift.movedGbps > 0) {
+          shiftsByNextHops
+              .computeIfAbsent(shift.describeNextHops(), _ -> new ArrayList<>())
+              .add(new StartedShift(link, shift));
+        }
+      }
+      Gains ownGains = Gains.sumShifts(shifts);
+      addGains(ownGains, 1, gains);
+      movedTrafficByLink.put(
+          link,
+          new MovedTraffic(
+              new LinkedHashMap<>(Map.of(ownGains, 1.0)),
+              reservedLinks.get(link) ? shifts : List.of()));
     }
-    List<TrafficShift> shifts =
-        TrafficShift.listShifts(createFabric(Topology.NONE, /* isWorstCase= */ true), link);
-    Int2DoubleMap sums = TrafficShift.sumAllGains(shifts);
-    MovedTraffic traffic =
-        new MovedTraffic(
-            sums.keySet().toIntArray(),
-            sums.values().toDoubleArray(),
-            reservedLinks.get(link) ? shifts : List.of());
-    addGains(traffic, 1, gains);
-    movedTrafficByLink.put(link, traffic);
-    for (TrafficShift shift : shifts) {
-      shift.forkKeys.forEach(
-          (int key) -> linksByFork.computeIfAbsent(key, (int _) -> new IntArrayList()).add(link));
+    shiftsByNextHops.values().forEach(this::followSum);
+  }
+
+  private void followSum(List<StartedShift> members) {
+    TrafficShift sum =
+        new TrafficShift(members.stream().map(StartedShift::shift).toList()).followTraffic();
+    Gains commonGains = Gains.sumShifts(List.of(sum));
+    addGains(commonGains, 1, gains);
+    for (StartedShift member : members) {
+      getMovedTraffic(member.link)
+          .shareByGains
+          .merge(commonGains, member.shift.movedGbps / sum.movedGbps, Double::sum);
+      addForks(sum, member.link);
     }
   }
 
-  private void addGains(MovedTraffic traffic, int sign, Int2DoubleOpenHashMap sums) {
-    loads.budget.spendOperations((long) LOAD_UPDATE_COST / 2 * traffic.links.length);
-    for (int index = 0; index < traffic.links.length; index++) {
-      sums.addTo(traffic.links[index], sign * traffic.gainsGbps[index]);
+  private void addForks(TrafficShift shift, int link) {
+    loads.budget.spendOperations(shift.forkKeys.size());
+    shift.forkKeys.forEach(
+        (int key) -> linksByFork.computeIfAbsent(key, (int _) -> new IntArrayList()).add(link));
+  }
+
+  private void addGains(Gains part, double share, Int2DoubleOpenHashMap sums) {
+    loads.budget.spendOperations((long) LOAD_UPDATE_COST / 2 * part.links.length);
+    for (int index = 0; index < part.links.length; index++) {
+      sums.addTo(part.links[index], share * part.gbps[index]);
     }
   }
 
@@ -143,9 +205,10 @@ final class LoadProjection {
 
   /** Returns the fabric in which the traffic of {@code removedLink}, if any, has not moved yet. */
   TrafficShift.Fabric createFabric(int removedLink, boolean isWorstCase) {
-    MovedTraffic ownTraffic = getMovedTraffic(removedLink);
-    Int2DoubleOpenHashMap ownGains = new Int2DoubleOpenHashMap(ownTraffic.links.length);
-    addGains(ownTraffic, 1, ownGains);
+    Int2DoubleOpenHashMap ownGains = new Int2DoubleOpenHashMap();
+    getMovedTraffic(removedLink)
+        .shareByGains
+        .forEach((part, share) -> addGains(part, share, ownGains));
     return new TrafficShift.Fabric(
         routing,
         loads,

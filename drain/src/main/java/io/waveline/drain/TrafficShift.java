@@ -29,7 +29,10 @@ import java.util.stream.IntStream;
  */
 final class TrafficShift {
   /** Smaller shares of the moved traffic are left to {@link #boundGainGbps}. */
-  private static final double MIN_FAR_SHARE = 0.05;
+  static final double MIN_FAR_SHARE = 0.05;
+
+  /** The operations of selecting the replacements and dividing the traffic among them. */
+  private static final int CREATION_COST = 300;
 
   /**
    * The fabric without the link.
@@ -61,7 +64,10 @@ final class TrafficShift {
   /** 0 if the traffic leaves the device from which it is followed, and 1 if it arrives there. */
   private final int direction;
 
-  private final double movedGbps;
+  final double movedGbps;
+
+  /** The switch that a host's cable leads to, or {@link Topology#NONE} for another link. */
+  private final int hostSwitch;
 
   /** The Gbit/s that switches gain or lose, and that are not followed yet. */
   private final Int2DoubleLinkedOpenHashMap pendingChanges = new Int2DoubleLinkedOpenHashMap();
@@ -80,28 +86,64 @@ final class TrafficShift {
     this.direction = direction;
     topology = fabric.routing.getTopology();
     movedGbps = fabric.loadGbps.applyAsDouble(egressLink ^ direction);
+    fabric.loads.budget.spendOperations(CREATION_COST);
     groups.forEach(group -> divideAmongGroup(egressLink, group));
     if (topology.isHostLink(egressLink >> 1)) {
       // A standby cable has no traffic yet.
       growth = Double.POSITIVE_INFINITY;
     }
     int device = topology.getSourceDevice(egressLink);
+    hostSwitch = topology.isHost(device) ? topology.getTargetDevice(egressLink) : Topology.NONE;
     if (topology.getTier(topology.getTargetDevice(egressLink)) >= topology.getTier(device)) {
       nearChanges.put(device, 0);
       int neighbor = topology.getTargetDevice(egressLink);
       double share = topology.isHost(device) ? estimateUplinkShare(neighbor, direction) : 1;
       pendingChanges.addTo(neighbor, -share * movedGbps);
       replacementGains.forEach((Integer link, Double gbps) -> addChange(link, share * gbps));
-      followUpward();
-      followDownward();
-      if (topology.isHost(device)) {
-        addLocalTraffic(neighbor);
-      }
     }
+  }
+
+  /** Creates the sum of {@code shifts}, which have one {@link #describeNextHops} and no host. */
+  TrafficShift(List<TrafficShift> shifts) {
+    fabric = shifts.getFirst().fabric;
+    topology = fabric.routing.getTopology();
+    direction = shifts.getFirst().direction;
+    hostSwitch = Topology.NONE;
+    movedGbps = shifts.stream().mapToDouble(shift -> shift.movedGbps).reduce(0, Double::sum);
+    for (TrafficShift shift : shifts) {
+      growth = Math.max(growth, shift.growth);
+      shift.pendingChanges.forEach(pendingChanges::addTo);
+    }
+  }
+
+  /** Beyond their replacements, the gains of shifts with equal results are proportional. */
+  IntList describeNextHops() {
+    IntList nextHops = IntArrayList.of(direction);
+    pendingChanges.forEach(
+        (Integer device, Double gbps) -> {
+          nextHops.add((int) device);
+          nextHops.add((int) Math.round(1e6 * gbps / movedGbps));
+        });
+    return nextHops;
+  }
+
+  /** Follows the traffic beyond the replacements, and returns this shift. */
+  TrafficShift followTraffic() {
+    followUpward();
+    followDownward();
+    if (hostSwitch != Topology.NONE) {
+      addLocalTraffic(hostSwitch);
+    }
+    return this;
   }
 
   /** Returns the shifts that the removal of {@code link} causes: none if nothing replaces it. */
   static List<TrafficShift> listShifts(Fabric fabric, int link) {
+    return startShifts(fabric, link).stream().map(TrafficShift::followTraffic).toList();
+  }
+
+  /** Like {@link #listShifts}, but the traffic has only moved to the replacements. */
+  static List<TrafficShift> startShifts(Fabric fabric, int link) {
     List<TrafficShift> shifts = new ArrayList<>();
     Topology topology = fabric.routing.getTopology();
     int[] siblings =
@@ -309,8 +351,12 @@ final class TrafficShift {
         IntComparator.comparingInt(device -> -topology.getTier(device))
             .thenComparing(Integer::compare);
     Int2DoubleSortedMap changes = new Int2DoubleRBTreeMap(highestFirst);
-    changes.putAll(nearChanges);
     double minGbps = MIN_FAR_SHARE * movedGbps;
+    for (Int2DoubleMap.Entry change : Int2DoubleMaps.fastIterable(nearChanges)) {
+      if (Math.abs(change.getDoubleValue()) > minGbps) {
+        changes.put(change.getIntKey(), change.getDoubleValue());
+      }
+    }
     while (!changes.isEmpty()) {
       int device = changes.firstIntKey();
       double changeGbps = changes.remove(device);
@@ -357,6 +403,8 @@ final class TrafficShift {
     if (changeGbps > 0) {
       forkKeys.add(getForkKey(topology, allLinks[0]));
     }
+    fabric.loads.budget.spendOperations(
+        (long) OperationBudget.LOAD_UPDATE_COST * (2 + allLinks.length));
     int[] links =
         fabric.loads.listLinks(
             device,

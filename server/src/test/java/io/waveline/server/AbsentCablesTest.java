@@ -94,7 +94,6 @@ class AbsentCablesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "last-2", message = "link of the drain")
   void drainFollowsAMovedCableThatReturnsUnderAnotherId() throws Exception {
     String otherRows = "m0,s0,11,s1,11 m2,s0,13,s1,13";
     requestDrain();

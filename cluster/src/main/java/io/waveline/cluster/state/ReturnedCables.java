@@ -7,6 +7,7 @@ import io.waveline.drain.state.DrainTarget;
 import io.waveline.fabric.Topology;
 import io.waveline.window.MaintenanceTarget;
 import io.waveline.window.MaintenanceTarget.Scope;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +22,14 @@ public final class ReturnedCables {
    * Returns {@code renames} with one from the {@link DrainTarget#formatAbsentId} of each such
    * cable.
    *
-   * @param loadTopology returns the topology at a request, because a drain stores only one port
+   * @param loadTopologies returns the topology at a request and the later ones, because a drain
+   *     stores only one port, as it was at the request
    */
   public static Renames addRenames(
       Renames renames,
       TopologyChange change,
       List<DrainRequest> requests,
-      Function<DrainRequest, Topology> loadTopology) {
+      Function<DrainRequest, Iterator<Topology>> loadTopologies) {
     Topology current = change.current();
     Map<MaintenanceTarget, String> names = new LinkedHashMap<>(renames.newNameByTarget());
     for (DrainRequest request : requests) {
@@ -40,7 +42,7 @@ public final class ReturnedCables {
         String id = current.getLinkId(link);
         if (!names.containsKey(absentId)
             && target.withLink(id).findLink(current) == link
-            && isSameCable(request.target(), loadTopology.apply(request), current, link)) {
+            && isSameCable(request.target(), loadTopologies.apply(request), current, link)) {
           names.put(absentId, id);
         }
       }
@@ -64,11 +66,12 @@ public final class ReturnedCables {
   }
 
   /**
-   * Returns whether {@code link} has the id or a port of {@code target}, and was not another cable
-   * in {@code past}.
+   * Returns whether {@code link} has the id of {@code target} or a port that it has had, and was
+   * not another cable in the first of {@code topologies}.
    */
   private static boolean isSameCable(
-      DrainTarget target, Topology past, Topology current, int link) {
+      DrainTarget target, Iterator<Topology> topologies, Topology current, int link) {
+    Topology past = topologies.next();
     int device = past.findDevice(target.device());
     int egress =
         device == Topology.NONE ? Topology.NONE : past.findEgressLink(device, target.ifindex());
@@ -78,8 +81,18 @@ public final class ReturnedCables {
     if (formerLink != Topology.NONE) {
       return formerLink == pastLink;
     }
-    return current.getLinkId(link).equals(target.link())
-        || (pastLink != Topology.NONE
-            && CableEnds.of(past, pastLink).sharesPort(CableEnds.of(current, link)));
+    CableEnds ends = CableEnds.of(current, link);
+    boolean isSame =
+        current.getLinkId(link).equals(target.link())
+            || (pastLink != Topology.NONE && CableEnds.of(past, pastLink).sharesPort(ends));
+    while (!isSame && topologies.hasNext()) {
+      Topology later = topologies.next();
+      int movedLink = target.findLink(later);
+      isSame =
+          movedLink != Topology.NONE
+              && CableEnds.of(later, movedLink).sharesPort(ends)
+              && new TopologyChange(later, past).mapCable(movedLink) == Topology.NONE;
+    }
+    return isSame;
   }
 }

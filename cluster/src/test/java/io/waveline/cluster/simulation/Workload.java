@@ -121,14 +121,15 @@ final class Workload {
   private void addMessage(int rack, long exportTimeMs, int flowCount) {
     writer.start(LeafSpineFabric.getExporterAddress(rack), 0, sequences[rack], exportTimeMs);
     for (int flow = 0; flow < flowCount; flow++) {
-      addFlow(rack, exportTimeMs);
+      addFlow(rack, exportTimeMs, flow == 0 && exportTimeMs / 1_000 % 10 == 0);
     }
     sequences[rack] += flowCount;
     messages.add(
         new Message(messages.size(), rack, exportTimeMs, flowCount, writer.finish().toByteArray()));
   }
 
-  private void addFlow(int rack, long exportTimeMs) {
+  /** The slice of a long flow shows the active timeout, for which grants wait. */
+  private void addFlow(int rack, long exportTimeMs, boolean isSlice) {
     int targetRack = (rack + 1 + random.nextInt(rackCount - 1)) % rackCount;
     FlowKey key =
         new FlowKey(
@@ -154,6 +155,11 @@ final class Workload {
     record.timeResolutionUs = FlowRecord.MICROSECONDS;
     record.endUs = exportTimeMs * 1_000 - random.nextLong(400_000);
     record.startUs = record.endUs - (long) ((double) (8 * record.octets) / bitsPerUs);
+    if (isSlice) {
+      record.protocol = 17;
+      record.tcpFlags = 0;
+      record.startUs = record.endUs - 10_000_000;
+    }
     writer.addRecord(record);
   }
 }

@@ -6,10 +6,13 @@ import io.waveline.cluster.state.RandomFabric.Node;
 import io.waveline.cluster.state.RandomFabric.Trunk;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
+import io.waveline.detector.DrainAnalysis;
 import io.waveline.detector.shard.CounterPool;
 import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.drain.state.Drain;
+import io.waveline.drain.state.DrainObservation;
+import io.waveline.drain.state.DrainProgress;
 import io.waveline.drain.state.DrainReport;
 import io.waveline.drain.state.DrainRequest;
 import io.waveline.drain.state.DrainTarget;
@@ -28,6 +31,7 @@ import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
 import io.waveline.window.WindowContext;
 import io.waveline.window.WindowMaintenance;
+import io.waveline.window.checkpoint.Checkpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -36,6 +40,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Feeds the records and routes of a {@link RandomFabric} to the detector and a {@link DrainLog}.
@@ -80,6 +86,12 @@ final class DrainRun {
   /** Whether the records of tier 2 have an ingress interface. */
   boolean reportsUpperIngress = true;
 
+  /** The racks that send no message. */
+  final Set<Node> silentRacks = new HashSet<>();
+
+  /** Changes each record of a rack before its export. */
+  Consumer<FlowRecord> editRecord = _ -> {};
+
   /** How far the times of the drains are ahead of those of the records. */
   long clockOffsetMs;
 
@@ -99,6 +111,7 @@ final class DrainRun {
   private Topology topology;
   private Topology previousTopology;
   private byte[] checkpoint = {};
+  private DrainAnalysis latestAnalysis;
   private int windowIndex;
   private int requestCount;
 
@@ -226,7 +239,29 @@ final class DrainRun {
       log.applyReport(new Command.ReportDrains(0, endMs, endMs, report));
       checkpoint = localizer.getResult().checkpoint();
       previousTopology = topology;
+      latestAnalysis = localizer.getDrains();
     }
+  }
+
+  /** Returns why the latest window would grant each cable that it would, if requested alone. */
+  Map<String, String> listSafeCables() {
+    Map<String, String> reasonByCable = new TreeMap<>();
+    for (int link = 0; link < topology.getLinkCount(); link++) {
+      DrainRequest request = new DrainRequest("probe", DrainTarget.of(topology, link), "test", 0);
+      latestAnalysis
+          .observeDrains(List.of(new DrainProgress(request).toQuery()), WindowMaintenance.NONE)
+          .observations()
+          .stream()
+          .map(DrainObservation::safety)
+          .filter(safety -> safety != null && safety.isSafe())
+          .forEach(safety -> reasonByCable.put(request.target().link(), safety.reason()));
+    }
+    return reasonByCable;
+  }
+
+  /** Leaves the open alarms, as the recovery from a step that keeps failing does. */
+  void deleteHistory() {
+    checkpoint = Checkpoint.decode(checkpoint).copyOpenAlarms(getWindowStartMs()).encode();
   }
 
   private List<byte[]> exportSecond(long timeMs, boolean isWindowStart) {
@@ -267,7 +302,8 @@ final class DrainRun {
           && windowIndex % burstPeriods.get(exporter) == 0) {
         records.addAll(deferredRecords.remove(exporter));
       }
-      for (int first = 0; first < records.size(); first += 25) {
+      records.forEach(editRecord);
+      for (int first = 0; first < records.size() && !silentRacks.contains(exporter); first += 25) {
         List<FlowRecord> part = records.subList(first, Math.min(records.size(), first + 25));
         FlowMessageWriter writer = new FlowMessageWriter();
         writer.start(exporter.getAddress(), 0, sequences.getOrDefault(exporter, 0L), timeMs);

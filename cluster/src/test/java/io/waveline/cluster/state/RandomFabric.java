@@ -94,6 +94,9 @@ final class RandomFabric {
   /** The switches outside the exporting tier that have a sampling mode in the inventory. */
   final List<Node> additionalExporters = new ArrayList<>();
 
+  /** The switches to which the inventory gives no sampling mode. */
+  final List<Node> removedExporters = new ArrayList<>();
+
   private final Random random;
   private final double bundleShare;
   private final Cabling cabling;
@@ -309,7 +312,9 @@ final class RandomFabric {
       SamplingMode mode, int samplingInterval, int exportTier, String nameSuffix) {
     TopologyBuilder builder = new TopologyBuilder();
     for (Node node : switches) {
-      boolean isExporting = node.tier == exportTier || additionalExporters.contains(node);
+      boolean isExporting =
+          (node.tier == exportTier || additionalExporters.contains(node))
+              && !removedExporters.contains(node);
       builder.addDevice(
           new Device(
               node.name,

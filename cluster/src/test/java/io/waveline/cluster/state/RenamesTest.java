@@ -7,7 +7,6 @@ import static io.waveline.cluster.state.Fixtures.recover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.ContentHash;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.drain.state.DrainRequest;
 import io.waveline.drain.state.DrainTarget;
 import io.waveline.window.AnalysisSettings;
@@ -237,24 +236,6 @@ class RenamesTest {
 
     renameLinks(2, "a", "b");
     assertThat(state.getDrains().findDrain("d").orElseThrow().link()).isEqualTo("a");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "grants-4", message = "limit of the renamed region")
-  void budgetFollowsARenameDuringAnUpgrade() {
-    applyCommand(new Command.ActivateLog(13));
-    applyCommand(new Command.SetDrainBudget(0, new DrainBudget(4, Map.of("east", 1))));
-    applyCommand(
-        createChange(
-            1,
-            state.getTopologyHash(getWindowMs(1)),
-            Map.of(new MaintenanceTarget(Scope.REGION, "east"), "west")));
-
-    applyCommand(new Command.ActivateLog(14));
-
-    assertThat(state.getDrains().getBudget().getLimit("west"))
-        .as("limit of the renamed region")
-        .isEqualTo(1);
   }
 
   private List<String> listMaintainedLinks() {

@@ -36,7 +36,7 @@ public final class CableUse {
   }
 
   /** Requires a redundant {@code link}, which is out of service if either direction is idle. */
-  Service observeService(int link) {
+  private Service observeService(int link) {
     boolean isUsed = false;
     for (int direction = 0; direction < 2; direction++) {
       if (hasRecords(link, direction)) {
@@ -46,17 +46,6 @@ public final class CableUse {
       }
     }
     return isUsed ? Service.IN_SERVICE : Service.UNKNOWN;
-  }
-
-  /** Returns whether {@code link} is a member of a bundle, and has records in either direction. */
-  boolean isSelectedMember(int link) {
-    return isBundleMember(link) && (hasRecords(link, 0) || hasRecords(link, 1));
-  }
-
-  /** Returns whether a redundant {@code link} with {@code flowCount} flows would not be idle. */
-  boolean exceedsIdleShare(int link, double flowCount) {
-    long maxCount = Math.max(findMaxCount(link, 0), findMaxCount(link, 1));
-    return flowCount > MAX_IDLE_SHARE * Math.max(MIN_ACTIVE_COUNT, (double) maxCount);
   }
 
   /** Returns whether a redundant {@code link} is unused, and not a host's standby that is up. */

@@ -21,10 +21,12 @@ import java.util.stream.IntStream;
 public final class LoadRequests {
   private final Observation observation;
   private final Topology topology;
+  private final OutsideLoad outside;
   private final NavigableMap<Integer, SwitchInputs> inputsBySwitch = new TreeMap<>();
 
   public LoadRequests(Observation observation, CounterMap statistics, OutsideLoad outside) {
     this.observation = observation;
+    this.outside = outside;
     topology = observation.getTopology();
     for (int device = 0; device < topology.getSwitchCount(); device++) {
       if (observation.coverage().getCoverage(device) < 1) {
@@ -160,15 +162,25 @@ public final class LoadRequests {
     return links;
   }
 
+  /**
+   * No record shows which host an outside destination is behind. A host that sends outside traffic
+   * may therefore receive all that leaves through its racks.
+   */
   private Map<Integer, float[]> findOutsideHostBytes() {
+    Map<Integer, Double> leavingBytesBySwitch = outside.estimateLeavingBytes(topology);
     Map<Integer, float[]> bytesByLink = new TreeMap<>();
     for (int host : observation.outsideFlows().findHosts().stream().toArray()) {
       if (topology.getPortCount(host) > 1) {
+        double sentBytes = observation.outsideFlows().getHostBytes(host, 0);
+        double receivedBytes = observation.outsideFlows().getHostBytes(host, 1);
+        double leavingBytes =
+            Arrays.stream(topology.listAttachedSwitches(host))
+                .mapToDouble(rack -> leavingBytesBySwitch.getOrDefault(rack, 0.0))
+                .reduce(0, Double::sum);
         bytesByLink.put(
             topology.listLinks(host).min().orElseThrow(),
             new float[] {
-              (float) observation.outsideFlows().getHostBytes(host, 0),
-              (float) observation.outsideFlows().getHostBytes(host, 1)
+              (float) sentBytes, (float) Math.max(receivedBytes, sentBytes > 0 ? leavingBytes : 0)
             });
       }
     }

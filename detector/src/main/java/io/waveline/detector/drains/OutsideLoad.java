@@ -98,6 +98,31 @@ public final class OutsideLoad {
    * {@code includesMeans}, the result is at least the usual load.
    */
   double[] estimateBytes(Topology topology, boolean isDownward, boolean includesMeans) {
+    Map<Integer, double[]> rows = mergeRows(topology, includesMeans);
+    double leavingRatio = computeLeavingRatio(rows);
+    double[] bytes = new double[topology.getSwitchCount()];
+    rows.forEach(
+        (device, row) ->
+            bytes[device] =
+                row[TRANSIT.getColumn()]
+                    + row[(isDownward ? TO_HOSTS : FROM_HOSTS).getColumn()]
+                    + row[ENTERING.getColumn()] * (isDownward ? leavingRatio : 1));
+    return bytes;
+  }
+
+  /** Returns by switch the bytes of a window that go to the outside addresses behind it. */
+  Map<Integer, Double> estimateLeavingBytes(Topology topology) {
+    Map<Integer, double[]> rows = mergeRows(topology, false);
+    double leavingRatio = computeLeavingRatio(rows);
+    Map<Integer, Double> bytesBySwitch = new TreeMap<>();
+    rows.forEach(
+        (device, row) ->
+            bytesBySwitch.put(
+                device, row[TRANSIT.getColumn()] + row[ENTERING.getColumn()] * leavingRatio));
+    return bytesBySwitch;
+  }
+
+  private Map<Integer, double[]> mergeRows(Topology topology, boolean includesMeans) {
     Map<Integer, double[]> rows = new TreeMap<>();
     for (Map<String, float[]> source : includesMeans ? List.of(latest, means) : List.of(latest)) {
       source.forEach(
@@ -108,20 +133,15 @@ public final class OutsideLoad {
           });
     }
     rows.keySet().removeIf(topology::isHost);
+    return rows;
+  }
+
+  private static double computeLeavingRatio(Map<Integer, double[]> rows) {
     double[] totals = new double[KIND_COUNT];
     rows.values().forEach(row -> Arrays.setAll(totals, column -> totals[column] + row[column]));
-    double leavingRatio =
-        Math.min(
-            1 / MIN_REVERSE_SHARE,
-            totals[FROM_HOSTS.getColumn()] / Math.max(1, totals[ENTERING.getColumn()]));
-    double[] bytes = new double[topology.getSwitchCount()];
-    rows.forEach(
-        (device, row) ->
-            bytes[device] =
-                row[TRANSIT.getColumn()]
-                    + row[(isDownward ? TO_HOSTS : FROM_HOSTS).getColumn()]
-                    + row[ENTERING.getColumn()] * (isDownward ? leavingRatio : 1));
-    return bytes;
+    return Math.min(
+        1 / MIN_REVERSE_SHARE,
+        totals[FROM_HOSTS.getColumn()] / Math.max(1, totals[ENTERING.getColumn()]));
   }
 
   private static float[] getRow(Map<String, float[]> rows, String switchName) {

@@ -78,7 +78,9 @@ final class PodScan {
     for (int device = pod.switches().start(); device < pod.switches().end(); device++) {
       int count =
           history.countObservedWindow(
-              device, request.getInputs(device).coverage() < LocalCoverage.MIN_LINK_COVERAGE);
+              device,
+              request.getInputs(device).coverage() >= LocalCoverage.MIN_LINK_COVERAGE,
+              request.isComplete());
       if (count < RecentLoads.MAX_WINDOW_COUNT) {
         observedCounts.put(device, count);
       }

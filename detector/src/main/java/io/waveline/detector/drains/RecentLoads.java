@@ -54,7 +54,7 @@ public final class RecentLoads {
   /** The windows in each of {@link #longTermMeans}, up to that memory. */
   private final short[] longTermAges;
 
-  /** By switch: its consecutive windows without loss, until they reach the history's length. */
+  /** By switch: the windows that have covered it, until they reach the history's length. */
   private final short[] observedCounts;
 
   private int windowCount;
@@ -233,13 +233,13 @@ public final class RecentLoads {
   }
 
   /**
-   * Counts the latest window for the switch {@code device}, and returns its count. Lost records may
-   * be the only burst so far, so they restart a count that is not full.
+   * Counts the latest window if it covers the switch {@code device}, and returns its count. An
+   * incomplete window may have lost the only burst so far, so it restarts a count that is not full.
    */
-  int countObservedWindow(int device, boolean hasLostRecords) {
+  int countObservedWindow(int device, boolean isCovered, boolean isComplete) {
     int index = device - switches.start();
-    if (observedCounts[index] < MAX_WINDOW_COUNT) {
-      observedCounts[index] = (short) (hasLostRecords ? 0 : observedCounts[index] + 1);
+    if (observedCounts[index] < MAX_WINDOW_COUNT && (isCovered || !isComplete)) {
+      observedCounts[index] = (short) (isCovered ? observedCounts[index] + 1 : 0);
     }
     return observedCounts[index];
   }

@@ -27,6 +27,8 @@ public final class RequestAssessor {
   private final IntPredicate isPositionUnverified;
 
   /**
+   * The assessments of one window.
+   *
    * @param safetyById for each pending drain. It counts the earlier ones that are safe
    * @param adviceByLink counts all of those
    */

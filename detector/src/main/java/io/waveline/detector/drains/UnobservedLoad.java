@@ -1,6 +1,7 @@
 package io.waveline.detector.drains;
 
 import io.waveline.common.Windows;
+import io.waveline.detector.exporters.SliceLatencies;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.observation.PathlessLoad;
 import io.waveline.detector.scoring.FabricLayout;
@@ -145,7 +146,8 @@ final class UnobservedLoad {
       return MIN_WINDOW_COUNT;
     }
     int seconds = observation.sliceLatencies().getMeasuredTimeoutSeconds(device);
-    long timeoutMs = 1000L * (seconds);
+    long timeoutMs =
+        1000L * (seconds == 0 ? SliceLatencies.MAX_SUPPORTED_TIMEOUT_SECONDS : seconds);
     return Math.clamp(
         Math.ceilDiv(timeoutMs, Windows.LENGTH_MS), MIN_WINDOW_COUNT, RecentLoads.MAX_WINDOW_COUNT);
   }

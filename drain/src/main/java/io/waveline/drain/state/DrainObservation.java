@@ -144,6 +144,8 @@ public record DrainObservation(
   }
 
   /**
+   * The assessment of a request.
+   *
    * @param isLoadKnown false if the window lacks records or routes that the decision needs
    * @param isAwaitingExport true if the drain is safe at the loads that are known so far, but an
    *     exporter has not been observed for its export period. Absent before analysis version 16

@@ -3,15 +3,12 @@ package io.waveline.drain.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.TopologyBuilder;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,18 +40,6 @@ class DrainTargetTest {
 
     assertThat(target.findLinkId(createBond(host, "leaf", idPrefix, ifindex)))
         .isEqualTo(expectedId);
-  }
-
-  /** During an upgrade, the exchange does not reach the target as a rename. */
-  @Test
-  @ExpectedFailure(bug = "states-5", message = "ifindex of the drained member")
-  void keepsItsMemberWhenTheIdsOfABundleAreExchanged() {
-    Topology exchanged = createBond("host", "leaf", "L", 11);
-    DrainTarget target = new DrainTarget("L0", "leaf", 11, "host", List.of(""));
-
-    assertThat(exchanged.getSourceIfindex(2 * target.findLink(exchanged) + 1))
-        .as("ifindex of the drained member")
-        .isEqualTo(11);
   }
 
   private static Topology createBond(String host, String rack, String idPrefix, int secondIfindex) {

@@ -6,7 +6,9 @@ import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -191,14 +193,20 @@ public final class RoutingView {
     if (topology.isHostLink(directedLink >> 1)) {
       return List.of();
     }
-    return Arrays.stream(forwarding.tables()[topology.getSourceDevice(directedLink)].timelines)
-        .distinct()
+    int leader = topology.getBundles().getLeader(directedLink);
+    Set<GroupTimeline> timelines = new LinkedHashSet<>();
+    for (GroupTimeline timeline :
+        forwarding.tables()[topology.getSourceDevice(directedLink)].timelines) {
+      for (int member : timeline.getLatestGroup()) {
+        if (member == leader) {
+          timelines.add(timeline);
+        }
+      }
+    }
+    return timelines.stream()
         .map(
             timeline ->
                 Arrays.stream(timeline.getLatestGroup()).filter(member -> member >= 0).toArray())
-        .filter(
-            group ->
-                IntArrayList.wrap(group).contains(topology.getBundles().getLeader(directedLink)))
         .toList();
   }
 

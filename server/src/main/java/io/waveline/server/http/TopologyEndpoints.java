@@ -28,11 +28,13 @@ import io.waveline.window.MaintenanceTarget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The versions of the topology and of the analysis settings. */
@@ -187,12 +189,23 @@ public final class TopologyEndpoints {
             change, node.query(analyzer -> analyzer.getState().listReferencedLinkIds())),
         change,
         node.query(analyzer -> analyzer.getState().getDrains().listRequests()),
-        request -> loadTopologyAtRequest(request).orElse(previous));
+        request -> loadTopologiesSince(request, previous));
+  }
+
+  /** Loads them lazily, in order. {@code fallback} stands for one that is unavailable. */
+  private Iterator<Topology> loadTopologiesSince(DrainRequest request, Topology fallback) {
+    long timeMs = Objects.requireNonNullElse(request.replayedMs(), request.timeMs());
+    List<Long> changesMs =
+        node.query(
+            analyzer ->
+                new TopologyHistory(analyzer.getState()).listChangesMs(timeMs, Long.MAX_VALUE));
+    return Stream.concat(Stream.of(timeMs), changesMs.stream())
+        .map(versionMs -> loadTopologyAt(versionMs).orElse(fallback))
+        .iterator();
   }
 
   /** Returns empty if it is unavailable, which must not prevent a change of the topology. */
-  private Optional<Topology> loadTopologyAtRequest(DrainRequest request) {
-    long timeMs = Objects.requireNonNullElse(request.replayedMs(), request.timeMs());
+  private Optional<Topology> loadTopologyAt(long timeMs) {
     StoredTopology version = node.getNearestTopologyVersion(timeMs);
     try {
       return Optional.of(node.loadTopology(version));
