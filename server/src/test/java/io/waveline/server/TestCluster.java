@@ -80,8 +80,10 @@ public final class TestCluster implements AutoCloseable {
       """
           .formatted(ODD_LINK);
 
+  /** The range is below that of temporary clusters, which other test processes may be starting. */
   private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(24_000, 32_000));
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(14_000, 22_000));
+
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Evidence EVIDENCE = new Evidence(100, 20, 1.5);
 
