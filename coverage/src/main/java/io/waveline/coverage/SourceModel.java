@@ -202,10 +202,11 @@ final class SourceModel {
                   Math.round(
                       Integer.bitCount(observation.activeSeconds) / timer.getFlushSeconds())));
     }
+    // A gap between two flushes is no part of the later one if that has about the usual size.
     boolean isEarlierFlushLost =
         period > 1
             && endedWithFullMessage
-            && !observation.endsWithFullMessage
+            && records + leading.records / 2 > period * Math.max(rate, baseRate)
             && seconds < 1.5 * period;
     records += isEarlierFlushLost ? 0 : Math.max(0, leading.records);
     // The rest of a flush that began in the window before completes that one's rate.
