@@ -22,6 +22,10 @@ enum SequenceRule {
     this.code = code;
   }
 
+  static SequenceRule fromCode(int code) {
+    return RULES[code];
+  }
+
   /** Returns the first number that a message occupies. */
   int getStart(int sequence, int size) {
     return this == INCLUDED_RECORDS ? sequence - size : sequence;

@@ -174,7 +174,8 @@ final class SourceLoss {
     boolean isLeading = edge == observation.leading;
     int edgeSecond = isLeading ? toSecond : fromSecond;
     if (period > 1) {
-      double flushRecords = period * predictRate();
+      // A gap bounds the result, so the larger of two rates is the safe side.
+      double flushRecords = period * Math.max(predictRate(), edge.isClosed && observation.hadTimer ? observation.rate : 0);
       double records = countFlushes(edge) * flushRecords;
       if (observation.recordsBySecond[edgeSecond] > 0
           && (isLeading

@@ -576,7 +576,7 @@ final class StreamModel {
     }
     reader.skipBytes(version == 9 ? 1 : 0);
     model.latestRule =
-        version > 9 ? SequenceRule.values()[reader.readByte()] : SequenceRule.CONSTANT;
+        version > 9 ? SequenceRule.fromCode(reader.readByte()) : SequenceRule.CONSTANT;
     return model;
   }
 }

@@ -261,7 +261,9 @@ class BurstCoverageTest {
     "IPFIX, 7000, 10, 5, true, 5, 50000, 1",
     "IPFIX, 10100, 10, 8, true, 3, 30000, 3",
     "IPFIX, 7000, 10, 8, true, 3, 0, 5",
-    "IPFIX, 3000, 10, 8, true, 3, 0, 1"
+    "IPFIX, 3000, 10, 8, true, 3, 0, 1",
+    "IPFIX, 10000, 10, 8, true, 2, 0, 700080",
+    "IPFIX, 10000, 10, 5, false, 5, 20000, 900112"
   })
   void countsThePartThatEachFlushLoses(
       Format format,
