@@ -172,7 +172,7 @@ public final class CoverageSums {
         open += (double) waitingRecordsByPeriod[index] * Math.max(0, period - seconds) / period;
       }
       if (open <= MAX_OPEN_SHARE * total) {
-        return Math.max(5_000, 1000 * seconds);
+        return 15_000;
       }
     }
   }
