@@ -172,7 +172,7 @@ public final class CoverageSums {
         open += (double) waitingRecordsByPeriod[index] * Math.max(0, period - seconds) / period;
       }
       if (open <= MAX_OPEN_SHARE * total) {
-        return 15_000;
+        return 1000 * seconds;
       }
     }
   }

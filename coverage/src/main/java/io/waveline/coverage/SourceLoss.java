@@ -125,6 +125,9 @@ final class SourceLoss {
     if (edge.records <= 0) {
       return edge == observation.leading ? edge.records : 0;
     }
+    if (edge.isClosed) {
+      return edge.records;
+    }
     int span = edge.toSecond - edge.fromSecond;
     if (model.isIdle() && observation.messageCount == 0) {
       return edge.records * Math.min(1, (double) countSeconds(edge) / span);
