@@ -125,9 +125,6 @@ final class SourceLoss {
     if (edge.records <= 0) {
       return edge == observation.leading ? edge.records : 0;
     }
-    if (edge.isClosed) {
-      return edge.records;
-    }
     int span = edge.toSecond - edge.fromSecond;
     if (model.isIdle() && observation.messageCount == 0) {
       return edge.records * Math.min(1, (double) countSeconds(edge) / span);
@@ -178,7 +175,10 @@ final class SourceLoss {
     int edgeSecond = isLeading ? toSecond : fromSecond;
     if (period > 1) {
       // A gap bounds the result, so the larger of two rates is the safe side.
-      double flushRecords = period * Math.max(predictRate(), edge.isClosed && observation.hadTimer ? observation.rate : 0);
+      double flushRecords =
+          period
+              * Math.max(
+                  predictRate(), edge.isClosed && observation.hadTimer ? observation.rate : 0);
       double records = countFlushes(edge) * flushRecords;
       if (observation.recordsBySecond[edgeSecond] > 0
           && (isLeading

@@ -206,7 +206,8 @@ final class SourceModel {
     boolean isEarlierFlushLost =
         period > 1
             && endedWithFullMessage
-            && !observation.endsWithFullMessage && records + leading.records / 2 > period * Math.max(rate, baseRate)
+            && !observation.endsWithFullMessage
+            && records + leading.records / 2 > period * Math.max(rate, baseRate)
             && seconds < 1.5 * period;
     records += isEarlierFlushLost ? 0 : Math.max(0, leading.records);
     // The rest of a flush that began in the window before completes that one's rate.

@@ -53,7 +53,8 @@ class HorizonTest {
     for (int count = 0; count < 12; count++) {
       assertThat(runWindows(1, getTimerSeconds).report().inputProblems())
           .containsExactly(
-              new InputProblem(InputProblem.Kind.LONG_PAUSES, 1, List.of(new InputProblem.Subject("s0", 30))));
+              new InputProblem(
+                  InputProblem.Kind.LONG_PAUSES, 1, List.of(new InputProblem.Subject("s0", 30))));
     }
     assertThat(estimator.getHorizonMs()).isEqualTo(10_000);
     assertThat(runWindows(3, _ -> 1).report().inputProblems()).isEmpty();
@@ -66,7 +67,10 @@ class HorizonTest {
       // Three messages a second. The second exporter begins after the horizon.
       int exporter = index % 40 < 35 ? 0 : 1;
       long timeMs = StarFabric.START_MS + index % 40 / 3 * 1_000L;
-      messages.add(new FlowMessageWriter().start(StarFabric.getExporter(exporter), 0, index % 40, timeMs).finish());
+      messages.add(
+          new FlowMessageWriter()
+              .start(StarFabric.getExporter(exporter), 0, index % 40, timeMs)
+              .finish());
     }
     for (int seed = 0; seed < 10; seed++) {
       Collections.shuffle(messages, new Random(seed));
@@ -84,7 +88,9 @@ class HorizonTest {
   private WindowCoverage runWindows(int windowCount, IntUnaryOperator getTimerSeconds) {
     List<StreamTally> tallies = new ArrayList<>();
     for (int exporter = 0; exporter < EXPORTER_COUNT; exporter++) {
-      StreamTally tally = new StreamTally(new StreamKey(StarFabric.getExporter(exporter), 1, 0, 0), SequenceUnit.RECORDS);
+      StreamTally tally =
+          new StreamTally(
+              new StreamKey(StarFabric.getExporter(exporter), 1, 0, 0), SequenceUnit.RECORDS);
       int timerSeconds = getTimerSeconds.applyAsInt(exporter);
       for (int index = 0; index < 10; index++) {
         if ((5 * windowIndex + index / 2 + exporter) % timerSeconds == 0) {
@@ -98,7 +104,8 @@ class HorizonTest {
       }
     }
     WindowCoverage coverage =
-        estimator.advance(FABRIC.createContext(windowIndex++), tallies, ClosingHeaders.NONE, new RemoteRecords());
+        estimator.advance(
+            FABRIC.createContext(windowIndex++), tallies, ClosingHeaders.NONE, new RemoteRecords());
     return windowCount == 1 ? coverage : runWindows(windowCount - 1, getTimerSeconds);
   }
 }

@@ -12,9 +12,9 @@ import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.verdict.ExporterReport;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 /** Each release wrote its checkpoint after 18 windows of about 1,500 records from six racks. */
 @ParameterizedClass
