@@ -70,8 +70,6 @@ public final class Watchlist implements WatchedLinks {
 
   private static final double EXCLUSION_RATIO = 2.5;
 
-  /** A fault without an alarm stays an established cause through this many quiet windows. */
-  private static final int MAX_MASKED_QUIET_WINDOWS = 3;
 
   private final TreeMap<Integer, Candidate> candidates = new TreeMap<>();
 
@@ -110,8 +108,7 @@ public final class Watchlist implements WatchedLinks {
           && (alarm != null
               ? !alarm.isRecovering()
               : (candidate.isCongested() && candidate.isCause())
-                  || (candidate.hasOwnFault()
-                      && candidate.countQuietWindows() <= MAX_MASKED_QUIET_WINDOWS))) {
+                  || candidate.hasOwnFault())) {
         links.set(candidate.getLink());
       }
     }

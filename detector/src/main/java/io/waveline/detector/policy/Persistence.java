@@ -8,7 +8,7 @@ import java.util.OptionalInt;
 
 /**
  * Tests that the impairment lasts: the earliest flows show it, and flows that start later show it
- * again by themselves. The stalls of one brief event go on long after it, so only starts count.
+ * again by themselves. The time in which other links shared it does not count, because the ports of a switch recover one by one. The stalls of one brief event go on long after it, so only starts count.
  */
 final class Persistence {
   /** In nats, from the earliest flows and again from the later ones. */
@@ -35,8 +35,7 @@ final class Persistence {
       return previous;
     }
     return span.firstMs() - previous.latestMs() > MAX_GAP_MS
-        ? span
-        : new PolicyState(
+        ? previous.withSpan(span.firstMs(), span.latestMs()) : previous.withSpan(
             Math.min(previous.firstMs(), span.firstMs()),
             Math.max(previous.latestMs(), span.latestMs()));
   }
@@ -45,7 +44,7 @@ final class Persistence {
     if (evidence.source() == Source.SAMPLED_SHARE) {
       return Outcome.fail("the missing flows may have moved to other links");
     }
-    long spanMs = Math.max(0, span.latestMs() - span.firstMs());
+    long spanMs = Math.max(0, span.latestMs() - Math.max(span.firstMs(), span.sharedUntilMs()));
     long minSpanMs = evidence.hasBlockingSymptom() ? MIN_BLOCKING_SPAN_MS : MIN_SPAN_MS;
     if (spanMs < minSpanMs) {
       return Outcome.fail(

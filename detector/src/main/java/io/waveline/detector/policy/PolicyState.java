@@ -9,20 +9,34 @@ import io.waveline.common.BinaryWriter;
  *
  * @param firstMs the time by which the earliest flows had shown the fault, or 0
  * @param latestMs the latest time from which on the flows showed it again, or 0
+ * @param sharedUntilMs the end of the latest window in which other links shared the impairment, or 0. Earlier flows do not count toward the span
  * @param isConfined whether the latest win found the impairment confined to the link, which is then
  *     no control of other links
  */
-public record PolicyState(long firstMs, long latestMs, boolean isConfined) {
+public record PolicyState(long firstMs, long latestMs, long sharedUntilMs, boolean isConfined) {
   public static final PolicyState INITIAL = new PolicyState(0, 0);
 
   private static final int FIRST_VERSION_WITH_SPAN = 13;
 
   public PolicyState(long firstMs, long latestMs) {
-    this(firstMs, latestMs, false);
+    this(firstMs, latestMs, 0, false);
+  }
+
+  /** Returns the state after a window in which other links shared the impairment. */
+  public PolicyState markShared(long windowEndMs) {
+    return new PolicyState(firstMs, latestMs, windowEndMs, isConfined);
+  }
+
+  PolicyState withSpan(long newFirstMs, long newLatestMs) {
+    return new PolicyState(newFirstMs, newLatestMs, sharedUntilMs, isConfined);
+  }
+
+  PolicyState withConfinement(boolean isNowConfined) {
+    return new PolicyState(firstMs, latestMs, sharedUntilMs, isNowConfined);
   }
 
   public void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(firstMs).writeVarLong(latestMs).writeBoolean(isConfined);
+    writer.writeVarLong(firstMs).writeVarLong(latestMs).writeVarLong(sharedUntilMs).writeBoolean(isConfined);
   }
 
   /** {@code version} is that of the watchlist's section. */
@@ -30,7 +44,7 @@ public record PolicyState(long firstMs, long latestMs, boolean isConfined) {
     long firstMs = reader.readVarLong();
     long latestMs = reader.readVarLong();
     if (version >= FIRST_VERSION_WITH_SPAN) {
-      return new PolicyState(firstMs, latestMs, reader.readBoolean());
+      return new PolicyState(firstMs, latestMs, reader.readVarLong(), reader.readBoolean());
     }
     // Earlier versions have the times and two counts of wins, which show no fresh flows.
     reader.readVarInt();

@@ -49,7 +49,11 @@ public record PositiveEvidencePolicy(Set<Criterion> criteria) {
             && Stream.of(Criterion.CONTRAST, Criterion.BLINDNESS)
                 .map(outcomes::get)
                 .allMatch(outcome -> outcome == null || outcome.status() != Status.FAILED);
-    PolicyState state = new PolicyState(span.firstMs(), span.latestMs(), isConfined);
+    Outcome contrast = outcomes.get(Criterion.CONTRAST);
+    PolicyState state =
+        contrast != null && contrast.status() == Status.FAILED
+            ? span.markShared(evidence.windowEndMs()).withConfinement(false)
+            : span.withConfinement(isConfined);
     String failed = describeOutcomes(outcomes, status -> status == Status.FAILED);
     String ambiguous = describeOutcomes(outcomes, status -> status == Status.AMBIGUOUS);
     String passed = describeOutcomes(outcomes, status -> status == Status.PASSED);

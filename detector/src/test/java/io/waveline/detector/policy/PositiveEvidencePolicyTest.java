@@ -1,5 +1,6 @@
 package io.waveline.detector.policy;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.detector.policy.Decision.Level;
@@ -107,6 +108,23 @@ class PositiveEvidencePolicyTest {
                 + "blindness (no service port is spared in 200 sampled flows), "
                 + "no queue (over 1% of the packets are lost, at an exported load of 10%), "
                 + "persistence (new flows show it again after 59 s)");
+  }
+
+  /** The last blocked port of a switch that programs its routes has healthy controls. */
+  @ParameterizedTest
+  @CsvSource({"45000, SUSPECTED", "55000, ALARM"})
+  void countsNoTimeInWhichOtherLinksSharedTheImpairment(long elapsedMs, Level expected) {
+    EvidenceBuilder link = new EvidenceBuilder();
+    link.setBlackhole();
+    link.elapsedMs = 20_000;
+    link.timeline = EvidenceBuilder.createTimeline(20, _ -> 12);
+    link.parallelLinks = new ControlGroup(3, 3, -18, false);
+    PolicyState state = AlarmPolicy.DEFAULT.decide(link.build(), PolicyState.INITIAL).state();
+
+    link.elapsedMs = elapsedMs;
+    link.timeline = EvidenceBuilder.createTimeline((int) (elapsedMs / 1000), _ -> 12);
+    link.parallelLinks = EvidenceBuilder.HEALTHY;
+    assertThat(AlarmPolicy.DEFAULT.decide(link.build(), state).level()).isEqualTo(expected);
   }
 
   @ParameterizedTest
