@@ -70,7 +70,6 @@ public final class Watchlist implements WatchedLinks {
 
   private static final double EXCLUSION_RATIO = 2.5;
 
-
   private final TreeMap<Integer, Candidate> candidates = new TreeMap<>();
 
   private final RemovedAlarms removedAlarms = new RemovedAlarms();
@@ -107,8 +106,7 @@ public final class Watchlist implements WatchedLinks {
       if (!candidate.getLocation().isOpaque()
           && (alarm != null
               ? !alarm.isRecovering()
-              : (candidate.isCongested() && candidate.isCause())
-                  || candidate.hasOwnFault())) {
+              : (candidate.isCongested() && candidate.isCause()) || candidate.hasOwnFault())) {
         links.set(candidate.getLink());
       }
     }

@@ -48,7 +48,21 @@ final class NoQueue {
 
   private NoQueue() {}
 
+  /**
+   * Nothing is confirmed while counters are due, and sampled ACKs give only a rough rate of loss.
+   */
   static Outcome testEvidence(FaultEvidence evidence) {
+    Outcome outcome = testPresentEvidence(evidence);
+    boolean awaitsCounters =
+        evidence.load().portState() == PortState.PENDING
+            && NamingRules.awaitsCounters(evidence.windowEndMs() - evidence.onsetMs());
+    return awaitsCounters
+            && (outcome.status() == Outcome.Status.AMBIGUOUS || evidence.source().isSampled())
+        ? Outcome.fail("the port's next counters will show whether its queue is full")
+        : outcome;
+  }
+
+  private static Outcome testPresentEvidence(FaultEvidence evidence) {
     Load load = evidence.load();
     if (evidence.source() == Source.MISSING_TRAFFIC) {
       return Outcome.pass("the link's packets have ceased");
@@ -62,12 +76,6 @@ final class NoQueue {
     if (load.mayBeUnexported() && !load.isKnown()) {
       return Outcome.fail(
           "the link may be full, since the records that would show its load are unreliable");
-    }
-    // Sampled ACKs give only a rough rate of loss, and the port's count of discards is due.
-    if (evidence.source().isSampled()
-        && load.portState() == PortState.PENDING
-        && NamingRules.awaitsCounters(evidence.windowEndMs() - evidence.onsetMs())) {
-      return Outcome.fail("the port's next counters will show whether its queue overflows");
     }
     Optional<String> unlikeQueue = describeDifferenceFromQueue(evidence);
     Optional<String> signOfQueue = describeSignOfQueue(evidence);

@@ -8,7 +8,9 @@ import java.util.OptionalInt;
 
 /**
  * Tests that the impairment lasts: the earliest flows show it, and flows that start later show it
- * again by themselves. The time in which other links shared it does not count, because the ports of a switch recover one by one. The stalls of one brief event go on long after it, so only starts count.
+ * again by themselves. The time in which other links shared it does not count, because the ports of
+ * a switch recover one by one. The stalls of one brief event go on long after it, so only starts
+ * count.
  */
 final class Persistence {
   /** In nats, from the earliest flows and again from the later ones. */
@@ -35,7 +37,8 @@ final class Persistence {
       return previous;
     }
     return span.firstMs() - previous.latestMs() > MAX_GAP_MS
-        ? previous.withSpan(span.firstMs(), span.latestMs()) : previous.withSpan(
+        ? previous.withSpan(span.firstMs(), span.latestMs())
+        : previous.withSpan(
             Math.min(previous.firstMs(), span.firstMs()),
             Math.max(previous.latestMs(), span.latestMs()));
   }

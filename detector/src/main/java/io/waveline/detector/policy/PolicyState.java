@@ -9,7 +9,8 @@ import io.waveline.common.BinaryWriter;
  *
  * @param firstMs the time by which the earliest flows had shown the fault, or 0
  * @param latestMs the latest time from which on the flows showed it again, or 0
- * @param sharedUntilMs the end of the latest window in which other links shared the impairment, or 0. Earlier flows do not count toward the span
+ * @param sharedUntilMs the end of the latest window in which other links shared the impairment, or
+ *     0. Earlier flows do not count toward the span
  * @param isConfined whether the latest win found the impairment confined to the link, which is then
  *     no control of other links
  */
@@ -36,7 +37,11 @@ public record PolicyState(long firstMs, long latestMs, long sharedUntilMs, boole
   }
 
   public void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(firstMs).writeVarLong(latestMs).writeVarLong(sharedUntilMs).writeBoolean(isConfined);
+    writer
+        .writeVarLong(firstMs)
+        .writeVarLong(latestMs)
+        .writeVarLong(sharedUntilMs)
+        .writeBoolean(isConfined);
   }
 
   /** {@code version} is that of the watchlist's section. */

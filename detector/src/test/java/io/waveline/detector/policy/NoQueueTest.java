@@ -150,6 +150,14 @@ class NoQueueTest {
               link.portState = PortState.FULL;
             }),
         createCase(
+            "mild loss before the counters are due",
+            Status.FAILED,
+            link -> {
+              link.setMildLoss();
+              link.portState = PortState.PENDING;
+              link.elapsedMs = 15_000;
+            }),
+        createCase(
             "a full port",
             Status.FAILED,
             link -> {
