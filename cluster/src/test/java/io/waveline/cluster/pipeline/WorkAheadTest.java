@@ -49,24 +49,24 @@ class WorkAheadTest {
 
   @Test
   void ownerThatMissesThePartialCountsSendsAllWithTheQuery() {
-    cluster.commitRoutes(getWindowStartMs(2) - 1);
+    cluster.commitRoutes(getWindowStartMs(3) - 1);
     TestSender sender = cluster.startSender();
-    sender.sendWindows(0, 1);
+    sender.sendWindows(0, 2);
     cluster.waitUntil(sender::isResolved);
     cluster.failingSteps.setWorkerCostMs(10);
     cluster.failingSteps.slowWorkersOn(cluster.getMachine(cluster.findPlainOwnerId()), 300);
 
-    addMessages(sender, 0, RACK_COUNT, 1);
-    sender.advanceWatermark(1);
+    addMessages(sender, 0, RACK_COUNT, 2);
+    sender.advanceWatermark(2);
     cluster.simulation.runFor(500);
     // Owners are asked for partial counts once the routes of this window, but no more, are there.
-    cluster.commitRoutes(getWindowStartMs(3) - 1);
+    cluster.commitRoutes(getWindowStartMs(4) - 1);
     cluster.simulation.runFor(500);
-    sender.advanceWatermark(2);
+    sender.advanceWatermark(3);
     cluster.waitUntil(sender::isResolved);
 
-    assertThat(cluster.getWindowLine(1).recordCount()).isEqualTo(4L * RACK_COUNT);
-    cluster.assertOfflineDigests(0, 2);
+    assertThat(cluster.getWindowLine(2).recordCount()).isEqualTo(4L * RACK_COUNT);
+    cluster.assertOfflineDigests(0, 3);
   }
 
   private static void addMessages(TestSender sender, int firstRack, int endRack, int window) {
