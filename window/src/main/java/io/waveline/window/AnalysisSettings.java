@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param silentExporterTimeoutMs how long a silent exporter in the inventory lowers coverage
  * @param modelLagWindows 1 scores a window with what was learned up to the window before. 2 lets
  *     workers count a window while the one before is concluded, but reacts a window later. 0
- *     selects 2 for large windows only (journal/decisions/lagged-model.md).
+ *     selects 2 for large windows and fabrics only (journal/decisions/lagged-model.md).
  */
 public record AnalysisSettings(
     long convergenceBoundMs,
@@ -42,6 +42,9 @@ public record AnalysisSettings(
 
   /** After a surge from a larger window, counting and concluding in series would fall behind. */
   private static final long MAX_SERIAL_RECORD_COUNT = 10_000_000;
+
+  /** With more links, the localizer's passes leave too little of a window for counting in series. */
+  private static final int MAX_SERIAL_LINK_COUNT = 500_000;
 
   public static final AnalysisSettings DEFAULT =
       new AnalysisSettings(1_000, 250, 180_000, 86_400_000, 0);
@@ -72,8 +75,9 @@ public record AnalysisSettings(
   }
 
   /** Returns the lag of the model, 1 or 2, after a window of {@code recordCount} records. */
-  public int selectModelLag(long recordCount) {
-    return modelLagWindows != 0 ? modelLagWindows : recordCount > MAX_SERIAL_RECORD_COUNT ? 2 : 1;
+  public int selectModelLag(long recordCount, int linkCount) {
+    boolean isLarge = recordCount > MAX_SERIAL_RECORD_COUNT || linkCount > MAX_SERIAL_LINK_COUNT;
+    return modelLagWindows != 0 ? modelLagWindows : isLarge ? 2 : 1;
   }
 
   /** Returns how far a flow's lifetime is widened at each end for tracing. */

@@ -18,7 +18,8 @@ class AnalysisSettingsTest {
     assertThat(writer.toByteArray()).startsWith(formatVersion);
     assertThat(AnalysisSettings.readFrom(new BinaryReader(writer.toByteArray())))
         .isEqualTo(settings);
-    assertThat(settings.selectModelLag(1_000_000)).isEqualTo(smallWindowLag);
-    assertThat(settings.selectModelLag(20_000_000)).isEqualTo(largeWindowLag);
+    assertThat(settings.selectModelLag(1_000_000, 312_000)).isEqualTo(smallWindowLag);
+    assertThat(settings.selectModelLag(20_000_000, 1_000)).isEqualTo(largeWindowLag);
+    assertThat(settings.selectModelLag(1_000_000, 624_000)).isEqualTo(largeWindowLag);
   }
 }
