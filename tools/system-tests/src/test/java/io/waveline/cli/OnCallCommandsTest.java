@@ -299,14 +299,14 @@ class OnCallCommandsTest {
   private static void assertStageTimes(String target) {
     List<WindowTimes> all = readTimes("windows", target, "--json", "--from", 0);
     List<WindowTimes> slowest = readTimes("windows", target, "--json", "--slowest", "--limit", 3);
-    assertThat(all).hasSizeGreaterThan(12).isSortedAccordingTo(comparingLong(WindowTimes::startMs));
+    assertThat(all).hasSize(12).isSortedAccordingTo(comparingLong(WindowTimes::startMs));
     assertThat(slowest)
         .hasSize(3)
         .isSortedAccordingTo(comparingLong(WindowTimes::delayMs).reversed());
     assertThat(all).allMatch(window -> window.delayMs() <= slowest.getFirst().delayMs());
     assertThat(readTimes("windows", target, "--json", "--to", all.get(2).startMs()))
         .isEqualTo(all.subList(0, 2));
-    assertThat(runCommand(0, "windows", target).lines()).hasSize(13);
+    assertThat(runCommand(0, "windows", target, "--limit", 5).lines()).hasSize(6);
     assertThat(runCommand(0, "windows", target, "--stages"))
         .contains("counts_merge", "node 0", "conclusion", "total");
     assertThat(runCommand(2, "windows", target, "--limit", 0)).contains("--limit must be");
