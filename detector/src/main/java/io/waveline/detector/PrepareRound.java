@@ -54,7 +54,8 @@ final class PrepareRound implements DetectorRound {
     byte[] latestModel = latestQuery.encode();
     // Each window of the warm-up changes the model so much that the next one must have it.
     boolean isDelayed =
-        context.settings().selectModelLag(state.traffic().getRecordCount(), topology.getLinkCount()) == 2
+        context.settings().selectModelLag(state.traffic().getRecordCount(), topology.getLinkCount())
+                == 2
             && !state.isWarmingUp()
             && !latestQuery.isSampleOnly();
     PreparedWindow prepared =

@@ -43,7 +43,9 @@ public record AnalysisSettings(
   /** After a surge from a larger window, counting and concluding in series would fall behind. */
   private static final long MAX_SERIAL_RECORD_COUNT = 10_000_000;
 
-  /** With more links, the localizer's passes leave too little of a window for counting in series. */
+  /**
+   * With more links, the localizer's passes leave too little of a window for counting in series.
+   */
   private static final int MAX_SERIAL_LINK_COUNT = 500_000;
 
   public static final AnalysisSettings DEFAULT =

@@ -16,6 +16,7 @@ import io.waveline.detector.DrainAnalysis;
 import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.Localizer;
 import io.waveline.detector.step.WindowResult;
+import io.waveline.fabric.Topology;
 import io.waveline.storage.segment.SegmentContent;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
@@ -40,6 +41,9 @@ final class StepRunner {
 
   /** Fewer participants' counts arrive in less time than encoding them twice takes. */
   private static final int MIN_PARTIAL_COUNT_PARTICIPANTS = 5;
+
+  /** From this many links on, one owner's encoding alone delays the round by more than that. */
+  private static final int MIN_PARTIAL_COUNT_LINKS = 500_000;
 
   /** The names of the rounds' stages, and of the computations that prepare the next round. */
   private static final List<String> ROUND_NAMES = List.of("counts", "evidence");
@@ -103,8 +107,10 @@ final class StepRunner {
     this.watchdog = watchdog;
     this.horizons = horizons;
     this.isDedicated = assignment.findDedicatedLocalizerId() >= 0;
+    Topology topology = services.routing().getCurrentTopology();
     this.requestsPartialCounts =
-        assignment.listParticipants().size() >= MIN_PARTIAL_COUNT_PARTICIPANTS;
+        assignment.listParticipants().size() >= MIN_PARTIAL_COUNT_PARTICIPANTS
+            || (topology != null && topology.getLinkCount() >= MIN_PARTIAL_COUNT_LINKS);
     this.attempt = assignment.attempt();
     this.drains = new DrainReporter(services, attempt);
     this.failures = assignment.stepFailures();
