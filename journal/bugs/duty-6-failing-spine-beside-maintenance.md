@@ -9,7 +9,7 @@ Found by an independent model testing operations. A spine of three links lost 10
 
 **Fix.** `MaintenanceTies.isInSeries` takes the former flows out of the margin. `JointLocation` tests the slow flows that cannot cross the maintenance, and gives one `link_set` for the tied causes. The three reported runs get a `link_set` with both links after 25 s.
 
-**Test.** `PlannedWorkTest.lossySpineWithALinkInMaintenanceGetsALinkSet`.
+**Test.** `PlannedWorkTest.lossInSeriesBesideALinkInMaintenanceGetsALinkSet`. Since both ACK branches are traced, the run with dual-homed hosts names the spine itself.
 
 ## A failing rack switch
 

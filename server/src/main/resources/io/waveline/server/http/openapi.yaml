@@ -935,6 +935,16 @@ components:
             links: {type: array, items: {$ref: "#/components/schemas/Explanation"}}
             diagnostics: {type: object, description: Why records could not be scored or traced.}
             findings: {type: object, description: "Up to 512 findings of each kind, if a list of the window's is full."}
+            work:
+              type: array
+              description: The work of each stage of the analysis that had any.
+              items:
+                type: object
+                properties:
+                  stage: {type: string}
+                  operation_count: {type: integer}
+                  max_operation_count: {type: integer}
+                  deferred_count: {type: integer, description: The tasks that the stage left to later windows or ran on fewer flows.}
         exporters: {type: object, description: "Counts and lists of lossy, silent, unknown and never seen exporters."}
     Explanation:
       type: object

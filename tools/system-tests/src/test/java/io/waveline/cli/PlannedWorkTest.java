@@ -162,12 +162,16 @@ class PlannedWorkTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
-      value = {DUAL_HOMED_HOSTS + "; L148; L152", "planes: 4, opaque_fraction: 1; L152; L160"})
-  void lossySpineWithALinkInMaintenanceGetsALinkSet(
-      String fabricKeys, String firstLink, String secondLink) throws IOException {
+      value = {
+        DUAL_HOMED_HOSTS + "; L148; loss; L148; L152",
+        "planes: 4, opaque_fraction: 1; L144; switch_failure; L152; L160"
+      })
+  void lossInSeriesBesideALinkInMaintenanceGetsALinkSet(
+      String fabricKeys, String target, String eventType, String firstLink, String secondLink)
+      throws IOException {
     SimulatedFabric fabric = new SimulatedFabric(directory, fabricKeys, FLOW_SAMPLING);
     fabric.addMaintenance("link", "L144", 40, 900);
-    fabric.addEvent("L144", 60, 100, "switch_failure, loss_rate: 0.1, direction: both");
+    fabric.addEvent(target, 60, 100, eventType + ", loss_rate: 0.1, direction: both");
 
     assertThat(fabric.analyzeRun(100, 1))
         .isNotEmpty()
@@ -177,6 +181,16 @@ class PlannedWorkTest {
                     .startsWith("link_set")
                     .contains(firstLink, secondLink)
                     .doesNotContain("L144"));
+  }
+
+  /** The known hashes of both ACK branches tell a lossy spine from one of its links. */
+  @Test
+  void lossySpineOfDualHomedHostsGetsItsAdvisoryBesideALinkInMaintenance() throws IOException {
+    SimulatedFabric fabric = new SimulatedFabric(directory, DUAL_HOMED_HOSTS, FLOW_SAMPLING);
+    fabric.addMaintenance("link", "L144", 40, 900);
+    fabric.addEvent("L144", 60, 100, "switch_failure, loss_rate: 0.1, direction: both");
+
+    assertThat(fabric.analyzeRun(100, 1)).containsExactly("switch L144 L148 L152 raised");
   }
 
   /** Behind opaque hashes, one uplink and some host links can explain all slow flows. */
