@@ -61,7 +61,7 @@ public final class LinkClassifier {
   private final SilentLinks silentLinks;
 
   /** By slot: those that lack most of their records in a direction, or are unobserved. */
-  private final BitSet unusualSlots = new BitSet();
+  private final BitSet deviatingSlots = new BitSet();
 
   // By direction of the link of the latest loadCounts.
   private final float[] observedCounts = new float[2];
@@ -141,20 +141,20 @@ public final class LinkClassifier {
   void classifyLinks(DiagnosticsReply reply) {
     sumGroups();
     int group = -1;
-    boolean isGroupUsual = false;
+    boolean isGroupAtBaseline = false;
     for (int slot = 0; slot < groups.length; slot++) {
       int link = links.getLink(slot);
       if (groups[slot] != group) {
         group = groups[slot];
-        isGroupUsual = isGroupUsual(link);
+        isGroupAtBaseline = isGroupAtBaseline(link);
       }
-      boolean isUsual = isGroupUsual && !unusualSlots.get(slot);
+      boolean isAtBaseline = isGroupAtBaseline && !deviatingSlots.get(slot);
       Cause cause;
-      if (isUsual && rotation.isSteady(slot)) {
-        cause = findCauseWithUsualRecords(link);
+      if (isAtBaseline && rotation.isSteady(slot)) {
+        cause = findCauseAtBaseline(link);
       } else {
         cause = findCause(link);
-        rotation.setSteady(slot, isUsual && cause == findCauseWithUsualRecords(link));
+        rotation.setSteady(slot, isAtBaseline && cause == findCauseAtBaseline(link));
       }
       if ((cause == Cause.STOPPED_RECORDS || cause == Cause.ONE_DIRECTION) && isStandby(link)) {
         cause =
@@ -180,14 +180,14 @@ public final class LinkClassifier {
         if (isUnobserved
             || impairedLinks.get(link)
             || observedCounts[direction] <= STOPPED_SHARE * meanCounts[direction]) {
-          unusualSlots.set(slot);
+          deviatingSlots.set(slot);
         }
       }
     }
   }
 
   /** Returns whether this window gives no cause to the whole group of {@code link}. */
-  private boolean isGroupUsual(int link) {
+  private boolean isGroupAtBaseline(int link) {
     int group = getGroup(2 * link);
     return !isWarmingUp
         && fabric.hasScoredRecords()
@@ -264,14 +264,14 @@ public final class LinkClassifier {
       // Its baseline would take minutes to fall below the limit.
       return Cause.UNCOVERED_LINKS;
     }
-    return findCauseWithUsualRecords(link);
+    return findCauseAtBaseline(link);
   }
 
   private boolean isUnrouted(int link) {
     return !context.routing().isRoutedEitherWay(link) || context.routing().isDrained(link);
   }
 
-  private @Nullable Cause findCauseWithUsualRecords(int link) {
+  private @Nullable Cause findCauseAtBaseline(int link) {
     if (!showsLoss(link)) {
       return Cause.UNDETECTABLE_LOSS;
     }
