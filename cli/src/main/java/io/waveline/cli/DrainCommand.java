@@ -1,5 +1,6 @@
 package io.waveline.cli;
 
+import io.waveline.cluster.state.DrainLog;
 import io.waveline.common.Json;
 import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
@@ -7,6 +8,7 @@ import io.waveline.server.http.DrainEndpoints;
 import io.waveline.server.http.DrainEndpoints.BudgetBody;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +60,7 @@ final class DrainCommand {
             "reason",
             reason);
     try (ClusterClient client = cluster.openClient(Permission.WRITE)) {
+      client.setRetryTimeout(Duration.ofMillis(DrainLog.MAX_PENDING_MS));
       printDrains(List.of(sendJson(client, "POST", DrainEndpoints.PATH, request)), output);
     }
   }

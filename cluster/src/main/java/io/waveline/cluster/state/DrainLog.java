@@ -36,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DrainLog implements SnapshotPart {
   public static final long DECISION_TIMEOUT_MS = 45_000;
+
+  /** Includes the wait for the exporters of a new cluster or switch. */
+  public static final long MAX_PENDING_MS = DECISION_TIMEOUT_MS + DrainProgress.MAX_EXPORT_WAIT_MS;
+
   public static final int MAX_DRAIN_COUNT = 5_000;
 
   private static final int MAX_OPEN_COUNT = 1_000;

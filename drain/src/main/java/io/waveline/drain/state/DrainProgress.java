@@ -36,7 +36,7 @@ public final class DrainProgress {
   private static final int MAX_PENDING_WINDOW_COUNT = 4;
 
   /** The longest time after its request for which a drain waits for the exporters. */
-  private static final long MAX_EXPORT_WAIT_MS = 120_000;
+  public static final long MAX_EXPORT_WAIT_MS = 120_000;
 
   private DrainRequest request;
   private long offset;

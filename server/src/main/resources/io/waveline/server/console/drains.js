@@ -156,7 +156,7 @@ const createRequestForm = (link) => [
     reason: { inputName: "reason", maxLength: 1000, createBody: (reason) => ({ link, reason }) },
   }),
   createNote(
-    "The decision takes up to 45 s. Waveline never changes a switch: after a grant, you or your automation drain the link.",
+    "The decision takes up to 45 s, or longer in a new cluster. Waveline never changes a switch: after a grant, you or your automation drain the link.",
   ),
 ];
 
