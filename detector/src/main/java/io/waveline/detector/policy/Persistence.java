@@ -76,23 +76,32 @@ final class Persistence {
         : PolicyState.INITIAL;
   }
 
-  /** Returns the run of {@code timeline} with most evidence above {@link #MIN_EVIDENCE_RATE}. */
+  /**
+   * Returns the run of {@code timeline} with most evidence above {@link #MIN_EVIDENCE_RATE}. A run
+   * ends when its sum has not risen for {@link #MAX_GAP_MS}.
+   */
   private static List<StartInterval> selectImpairedIntervals(List<StartInterval> timeline) {
     List<StartInterval> best = List.of();
-    double maxSum = 0;
+    double bestSum = 0;
     double sum = 0;
+    double peakSum = 0;
+    long peakMs = 0;
     int fromIndex = 0;
     for (int index = 0; index < timeline.size(); index++) {
-      long elapsedMs =
-          timeline.get(index).startMs() - timeline.get(Math.max(0, index - 1)).startMs();
-      sum -= MIN_EVIDENCE_RATE * elapsedMs / 1000;
-      if (sum <= 0) {
+      long startMs = timeline.get(index).startMs();
+      sum -= MIN_EVIDENCE_RATE * (startMs - timeline.get(Math.max(0, index - 1)).startMs()) / 1000;
+      if (sum <= 0 || startMs - peakMs > MAX_GAP_MS) {
         sum = 0;
+        peakSum = 0;
         fromIndex = index;
       }
       sum += timeline.get(index).evidence();
-      if (sum > maxSum) {
-        maxSum = sum;
+      if (sum > peakSum) {
+        peakSum = sum;
+        peakMs = startMs;
+      }
+      if (sum > bestSum) {
+        bestSum = sum;
         best = timeline.subList(fromIndex, index + 1);
       }
     }

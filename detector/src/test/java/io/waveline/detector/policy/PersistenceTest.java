@@ -47,9 +47,10 @@ class PersistenceTest {
         .isEqualTo(Status.FAILED);
   }
 
-  @Test
-  void failsTwoBriefOutagesThatAreFarApart() {
-    assertThat(testWindows(true, 20, 5, second -> second % 100 < 4 ? 50 : 0, 110))
+  @ParameterizedTest
+  @CsvSource({"20", "120"})
+  void failsTwoBriefOutagesThatAreFarApart(int sampledS) {
+    assertThat(testWindows(true, sampledS, 5, second -> second % 60 < 4 ? 50 : 0, 70))
         .isEqualTo(Status.FAILED);
   }
 
