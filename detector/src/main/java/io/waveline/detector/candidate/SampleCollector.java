@@ -125,7 +125,7 @@ public final class SampleCollector {
       long cost = costs[index];
       budget.addDeferredTasks(Stage.SAMPLES, cost > maxCost ? 1 : 0);
       while (cost > maxCost) {
-        request = request.halveHashLimits();
+        request = request.scaleHashLimits(hashLimit -> hashLimit / 2);
         cost = collector.estimateCost(request);
       }
       budget.spendOperations(Stage.SAMPLES, cost);

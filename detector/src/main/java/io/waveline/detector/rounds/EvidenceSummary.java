@@ -9,19 +9,26 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The summary of {@link Round#EVIDENCE}. When the flows exceed a byte limit, those with the highest
- * hashes are dropped, which gives the same result for any order of merges.
+ * The summary of {@link Round#EVIDENCE}. When the flows exceed a byte limit, all hash limits of the
+ * query are lowered by one factor, which gives the same result for any order of merges. One limit
+ * for all flows would instead keep those of the busiest links, whose own limits are low.
  */
 public final class EvidenceSummary {
-  private static final int MAX_FLOW_BYTES = 16 << 20;
+  static final int MAX_FLOW_BYTES = 16 << 20;
 
   private final GroupHistograms histograms = new GroupHistograms();
   private final CounterMap levelCounts = new CounterMap();
 
   private final CounterMap linkReports = new CounterMap();
   private final CounterMap deferredCounts = new CounterMap();
+
+  /**
+   * Each is followed by its rank: its hash over its hash limit, in the unit of the retained share.
+   */
   private final List<byte[]> flows = new ArrayList<>();
-  private int hashLimit = OutlierFlow.HASH_RANGE;
+
+  /** The factor on the query's hash limits, in units of 1 / {@link OutlierFlow#HASH_RANGE}. */
+  private int retainedShare = OutlierFlow.HASH_RANGE;
 
   /** Returns the histograms of the outliers of excluded links that are not masked. */
   public GroupHistograms getExcludedHistograms() {
@@ -43,13 +50,18 @@ public final class EvidenceSummary {
     return deferredCounts;
   }
 
-  /** Returns the flow hash from which all outliers were dropped. */
-  public int getHashLimit() {
-    return hashLimit;
+  /** Returns the hash below which the summary has all flows that {@code hashLimit} asks for. */
+  public int scaleHashLimit(int hashLimit) {
+    return (int) ((long) hashLimit * retainedShare / OutlierFlow.HASH_RANGE);
   }
 
-  public void addFlow(OutlierFlow flow) {
-    flows.add(flow.encode());
+  /** {@code hashLimit} is the highest limit of the query that includes {@code flow}. */
+  public void addFlow(OutlierFlow flow, int hashLimit) {
+    byte[] encoded = flow.encode();
+    byte[] ranked = Arrays.copyOf(encoded, encoded.length + Integer.BYTES);
+    LittleEndian.putInt(
+        ranked, encoded.length, (int) ((long) flow.hash() * OutlierFlow.HASH_RANGE / hashLimit));
+    flows.add(ranked);
   }
 
   /** Returns the flows of a merged summary in ascending order of hash. */
@@ -66,7 +78,7 @@ public final class EvidenceSummary {
     linkReports.writeTo(writer);
     deferredCounts.writeTo(writer);
     return writer
-        .writeVarLong(hashLimit)
+        .writeVarLong(retainedShare)
         .writeList(flows, (flow, _) -> writer.writeBytes(flow))
         .toByteArray();
   }
@@ -79,7 +91,7 @@ public final class EvidenceSummary {
 
       merged.linkReports.addFrom(reader);
       merged.deferredCounts.addFrom(reader);
-      merged.hashLimit = Math.min(merged.hashLimit, reader.readVarInt());
+      merged.retainedShare = Math.min(merged.retainedShare, reader.readVarInt());
       merged.flows.addAll(reader.readList(BinaryReader::readBytes));
     }
     merged.truncateFlows();
@@ -87,16 +99,25 @@ public final class EvidenceSummary {
   }
 
   private void truncateFlows() {
-    sortFlows();
-    long byteCount = 0;
-    for (byte[] flow : flows) {
-      byteCount += flow.length;
-      if (byteCount > MAX_FLOW_BYTES) {
-        hashLimit = Math.min(hashLimit, getHash(flow));
-        break;
-      }
+    if (flows.stream().mapToLong(flow -> flow.length).sum() > MAX_FLOW_BYTES) {
+      retainedShare = Math.min(retainedShare, findFirstExcessRank());
     }
-    flows.removeIf(flow -> getHash(flow) >= hashLimit);
+    flows.removeIf(flow -> getRank(flow) >= retainedShare);
+    sortFlows();
+  }
+
+  /** Returns the lowest rank up to which the flows exceed the byte limit. */
+  private int findFirstExcessRank() {
+    long[] keys =
+        flows.stream()
+            .mapToLong(flow -> (long) getRank(flow) << Integer.SIZE | flow.length)
+            .sorted()
+            .toArray();
+    int index = 0;
+    for (long byteCount = 0; byteCount <= MAX_FLOW_BYTES; index++) {
+      byteCount += (int) keys[index];
+    }
+    return (int) (keys[index - 1] >> Integer.SIZE);
   }
 
   /**
@@ -115,6 +136,10 @@ public final class EvidenceSummary {
         flows.subList(start, end).sort(Arrays::compare);
       }
     }
+  }
+
+  private static int getRank(byte[] flow) {
+    return LittleEndian.getInt(flow, flow.length - Integer.BYTES);
   }
 
   private static int getHash(byte[] flow) {

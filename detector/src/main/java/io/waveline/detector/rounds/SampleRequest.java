@@ -3,6 +3,7 @@ package io.waveline.detector.rounds;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.scoring.Severity;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Asks for a sample of a suspected link's flows, slow or not, and for its largest records.
@@ -24,16 +25,26 @@ public record SampleRequest(
     return flowHash < outlierHashLimit && Severity.getBand(level) > Severity.MILD;
   }
 
-  /** Returns whether either of the two hash limits includes {@code record}. */
-  public boolean mayInclude(OutlierFlow record) {
-    return includesNormalFlow(record.hash(), record.hasFlag(OutlierFlow.REFERENCE))
-        || includesOutlier(record.hash(), record.level());
+  /** Returns the higher of the hash limits that apply to a record of {@code level}, or 0. */
+  public int getHashLimit(int level, boolean isReference) {
+    return Math.max(
+        isWatched || isReference ? normalHashLimit : 0,
+        Severity.getBand(level) > Severity.MILD ? outlierHashLimit : 0);
   }
 
-  /** Returns the request for half of these flows. */
-  public SampleRequest halveHashLimits() {
+  /** Returns whether either of the two hash limits includes {@code record}. */
+  public boolean mayInclude(OutlierFlow record) {
+    return record.hash() < getHashLimit(record.level(), record.hasFlag(OutlierFlow.REFERENCE));
+  }
+
+  /** Returns the request with {@code scale} applied to both hash limits. */
+  public SampleRequest scaleHashLimits(IntUnaryOperator scale) {
     return new SampleRequest(
-        link, outlierHashLimit / 2, normalHashLimit / 2, isWatched, minLoadBytes);
+        link,
+        scale.applyAsInt(outlierHashLimit),
+        scale.applyAsInt(normalHashLimit),
+        isWatched,
+        minLoadBytes);
   }
 
   void writeTo(BinaryWriter writer) {

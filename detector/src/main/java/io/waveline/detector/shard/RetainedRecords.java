@@ -143,14 +143,16 @@ final class RetainedRecords {
         excludedCounts[page[offset + OutlierStore.LONG_COUNTER]]++;
         levelCounts[level]--;
       }
-      if (page[offset + OutlierStore.HASH] < hashLimit
-          || isRequested(page, offset, pageHops, firstHop)) {
-        summary.addFlow(createFlow(storePage, offset, firstHop, endHop));
+      hashLimit = Math.max(hashLimit, findRequestedLimit(page, offset, pageHops, firstHop));
+      if (page[offset + OutlierStore.HASH] < hashLimit) {
+        summary.addFlow(createFlow(storePage, offset, firstHop, endHop), hashLimit);
       }
     }
 
-    private boolean isRequested(int[] page, int offset, int[] pageHops, int firstHop) {
-      int flowHash = page[offset + OutlierStore.HASH];
+    /** Returns the highest hash limit that a request for a sample has for the entry, or 0. */
+    private int findRequestedLimit(int[] page, int offset, int[] pageHops, int firstHop) {
+      int hashLimit = 0;
+      int level = OutlierStore.getLevel(page, offset);
       boolean isReference = (OutlierStore.getFlags(page, offset) & OutlierFlow.REFERENCE) != 0;
       float loadBytes = Float.intBitsToFloat(page[offset + OutlierStore.LOAD_BYTES_BITS]);
       for (int index = firstHop; index < page[offset + OutlierStore.END_HOP]; index++) {
@@ -158,14 +160,13 @@ final class RetainedRecords {
           continue;
         }
         for (SampleRequest request : requestsByHop.getOrDefault(pageHops[index] >> 1, List.of())) {
-          if (request.includesNormalFlow(flowHash, isReference)
-              || request.includesOutlier(flowHash, OutlierStore.getLevel(page, offset))
-              || loadBytes >= request.minLoadBytes()) {
-            return true;
+          if (loadBytes >= request.minLoadBytes()) {
+            return OutlierFlow.HASH_RANGE;
           }
+          hashLimit = Math.max(hashLimit, request.getHashLimit(level, isReference));
         }
       }
-      return false;
+      return hashLimit;
     }
 
     private int getHashLimit(int directedLink, int band) {
