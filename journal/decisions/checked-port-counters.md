@@ -44,7 +44,7 @@ The first three figures of e9d04f72 are those of the reports. `doctor` named no 
 | --- | --- | --- |
 | Zebra reports a kernel route but not its deletion | FRR's issue 19637. Its latest source no longer has the condition | FPM states no version, so such a route over a gateway is unknown unless `kernel_routes` is set. Reconnecting periodically was rejected: the route would be wrong until then, and every route unknown for seconds |
 | SONiC samples at most every 20 s | `SAMPLE_NOTIFICATION_MIN_INTERVAL` in its translib | `heartbeat_interval_s` is separate from `timeout_s`. A timeout of 60 s would delay every alarm by a minute |
-| Remote write delivers a scrape in parts | Not run | The connector delays its queries by 10 s once it has seen such a scrape. Reading every series' timestamp would double each query, and a fixed delay would slow the usual case. One port's series can still be mixed until the first detection |
+| Remote write delivers a scrape in parts | Not run | The connector reads a target again while some of its ports lag. The first version delayed all queries by 10 s after such a scrape. It took ports with their own timestamps for one, and the delay gave a full link an advisory in `ConnectCountersCommandTest`. The series of one port can still be from two scrapes, which only doubling each query would show |
 | `up` cannot name a switch behind a collector | `gnmic_target_up` is in another job, which need not exist | An absent target of a collector, or of a response with warnings, counts as failing and not as removed |
 
 No real host-sflow, gnmic, SONiC or FRR 10.3 was run.

@@ -49,7 +49,8 @@ Real traffic is burstier than that, and was not measured.
 Alarms do not follow the invariant: outside maintenance, one ends as `drained` when its cable is idle and its harm has stopped. That
 releases no reservation, and a fault that harms flows again raises a new alarm, so it stays.
 
-In maintenance no harm counts. Under packet sampling, a blackholed uplink's alarm ended as `drained` 30 to 185 s into the maintenance,
-for 4 of 5 alarms in four simulations. A first search with blackholes of one direction or between spines found nothing in 14 runs, and the first guess, a chance
+In maintenance no harm counts. Under packet sampling, a blackholed uplink's alarm ended as `drained` 30 to 55 s into the maintenance,
+for 3 of 5 alarms in four simulations. A first search with blackholes of one direction or between spines found nothing in 14 runs, and the first guess, a chance
 gain of the siblings, was wrong. A trace showed `MaintenanceTies.isIdle`: it relies on stalled flows at the sender, which sampled
-packets do not show. It no longer applies to packet sampling, where the port's status or the moved flows decide.
+packets do not show. It no longer applies to packet sampling, where the port's status or the moved flows decide. None of those three alarms ends now. A fourth
+still did, and prompted a second change, which was undone: the routes had really left that link.

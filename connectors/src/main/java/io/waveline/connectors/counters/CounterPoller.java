@@ -9,6 +9,7 @@ import io.waveline.flow.InterfaceCounters;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +50,10 @@ final class CounterPoller {
   private final Consumer<String> warnings;
   private final TargetMatcher matcher;
   private final Map<String, Long> polledMsByTarget = new ConcurrentHashMap<>();
-  private volatile boolean hasPartialScrapes;
+
+  /** By target: the sample times of the ports that its latest scrape has not updated yet. */
+  private final Map<String, Map<List<String>, Long>> laggingPortsByTarget =
+      new ConcurrentHashMap<>();
 
   CounterPoller(CounterSource source, MetricSchema.Preset preset, Consumer<String> warnings) {
     this.source = source;
@@ -63,21 +67,20 @@ final class CounterPoller {
    * of {@code context} are left out, because their ports may have had other cables or ifindexes.
    */
   void pollSource(Context context, long nowMs, Consumer<DeviceSample> output) throws IOException {
-    boolean isDelayed = hasPartialScrapes;
-    long queryTimeMs = isDelayed ? nowMs - SETTLING_TIME_MS : nowMs;
-    Map<String, Long> latestMsByTarget = source.listTargets(queryTimeMs);
+    Map<String, Long> latestMsByTarget = source.listTargets(nowMs);
     if (latestMsByTarget.isEmpty()) {
       warnings.accept("no series matches; check preset, metric_prefix and labels");
     }
     polledMsByTarget.keySet().retainAll(latestMsByTarget.keySet());
+    laggingPortsByTarget.keySet().retainAll(latestMsByTarget.keySet());
     Set<String> absentTargets = matcher.listAbsentTargets(latestMsByTarget.keySet());
     Set<String> failingTargets =
-        absentTargets.isEmpty() ? Set.of() : source.listFailingTargets(absentTargets, queryTimeMs);
+        absentTargets.isEmpty() ? Set.of() : source.listFailingTargets(absentTargets, nowMs);
     Map<String, Integer> devices =
         matcher.matchTargets(context.resolver(), latestMsByTarget, failingTargets, nowMs);
     List<String> dueTargets =
         latestMsByTarget.entrySet().stream()
-            .filter(entry -> entry.getValue() > getPolledMs(entry.getKey(), nowMs))
+            .filter(entry -> isDue(entry.getKey(), entry.getValue(), nowMs))
             .map(Map.Entry::getKey)
             .filter(devices::containsKey)
             .sorted()
@@ -87,16 +90,12 @@ final class CounterPoller {
             dueTargets.stream().gather(Gatherers.windowFixed(TARGETS_PER_QUERY)).toList(),
             CONCURRENCY,
             targets -> {
-              List<PortSample> portSamples = source.readSamples(targets, queryTimeMs);
-              if (!isDelayed && containsPartialScrape(portSamples)) {
-                hasPartialScrapes = true;
-                warnings.accept(
-                    "a scrape has arrived in parts, so all queries are delayed by %d ms from now on"
-                        .formatted(SETTLING_TIME_MS));
-                return targets;
-              }
-              portSamples.stream()
-                  .filter(sample -> sample.timeMs() > getPolledMs(sample.target(), nowMs))
+              source.readSamples(targets, nowMs).stream()
+                  .collect(Collectors.groupingBy(PortSample::target))
+                  .entrySet()
+                  .stream()
+                  .flatMap(
+                      entry -> selectNewSamples(entry.getKey(), entry.getValue(), nowMs).stream())
                   .filter(sample -> sample.timeMs() >= context.version().fromMs())
                   .collect(
                       Collectors.groupingBy(sample -> Map.entry(sample.target(), sample.timeMs())))
@@ -106,10 +105,31 @@ final class CounterPoller {
             });
   }
 
-  /** Requires samples of targets with a new scrape. Some of them still have the previous one. */
-  private boolean containsPartialScrape(List<PortSample> samples) {
-    return samples.stream()
-        .anyMatch(sample -> sample.timeMs() == polledMsByTarget.getOrDefault(sample.target(), 0L));
+  private boolean isDue(String target, long latestMs, long nowMs) {
+    return latestMs > getPolledMs(target, nowMs)
+        || (laggingPortsByTarget.containsKey(target) && nowMs - latestMs <= SETTLING_TIME_MS);
+  }
+
+  /** Returns those of one target's {@code samples} that no earlier poll has read. */
+  private List<PortSample> selectNewSamples(String target, List<PortSample> samples, long nowMs) {
+    Map<List<String>, Long> formerLaggingPorts =
+        laggingPortsByTarget.getOrDefault(target, Map.of());
+    long polledMs = getPolledMs(target, nowMs);
+    long latestMs = samples.stream().mapToLong(PortSample::timeMs).max().orElseThrow();
+    Map<List<String>, Long> laggingPorts = new HashMap<>();
+    List<PortSample> newSamples = new ArrayList<>();
+    for (PortSample sample : samples) {
+      List<String> port = List.of(sample.ifindex(), sample.name());
+      if (sample.timeMs() < latestMs) {
+        laggingPorts.put(port, sample.timeMs());
+      }
+      if (sample.timeMs()
+          > Math.max(formerLaggingPorts.getOrDefault(port, polledMs), nowMs - MAX_AGE_MS)) {
+        newSamples.add(sample);
+      }
+    }
+    laggingPortsByTarget.compute(target, (_, _) -> laggingPorts.isEmpty() ? null : laggingPorts);
+    return newSamples;
   }
 
   private long getPolledMs(String target, long nowMs) {

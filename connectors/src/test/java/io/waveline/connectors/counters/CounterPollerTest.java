@@ -255,20 +255,19 @@ class CounterPollerTest {
   }
 
   @Test
-  void delaysItsQueriesOnceAScrapeHasArrivedInParts() throws IOException {
+  void sendsEachPortOnceIfAScrapeArrivesInParts() throws IOException {
     snmp.addSample("leaf", "51", "", 1).addSample("leaf", "52", "", 2);
     PortSample formerSample = snmp.samples.getLast();
     assertThat(snmp.pollSamples()).hasSize(2);
+    List<PortSample> scrape =
+        List.copyOf(snmp.addSample("leaf", "51", "", 3).addSample("leaf", "52", "", 4).samples);
 
-    snmp.addSample("leaf", "51", "", 3).samples.add(formerSample);
+    snmp.samples.set(1, formerSample);
+    assertThat(snmp.pollSamples()).containsExactly("up1=3");
+    snmp.samples.addAll(scrape);
+    assertThat(snmp.pollSamples()).containsExactly("up2=4");
+    snmp.samples.addAll(scrape);
     assertThat(snmp.pollSamples()).isEmpty();
-    assertThat(snmp.queryTimeMs).isEqualTo(nowMs);
-
-    nowMs -= 5_000;
-    snmp.addSample("leaf", "51", "", 3).addSample("leaf", "52", "", 4);
-    nowMs += 10_000;
-    assertThat(snmp.pollSamples()).containsExactly("up1=3", "up2=4");
-    assertThat(snmp.queryTimeMs).isEqualTo(nowMs - 10_000);
   }
 
   private void assertLastGauges(long expectedSpeedGbps, int expectedStatus) {
@@ -282,7 +281,6 @@ class CounterPollerTest {
     private final Preset preset;
     private final CounterPoller poller;
     private final List<PortSample> samples = new ArrayList<>();
-    private long queryTimeMs;
     private Set<String> failingTargets = Set.of();
 
     Exporter(Preset preset) {
@@ -332,7 +330,6 @@ class CounterPollerTest {
 
     @Override
     public Map<String, Long> listTargets(long timeMs) {
-      queryTimeMs = timeMs;
       return samples.stream()
           .collect(Collectors.toMap(PortSample::target, PortSample::timeMs, Math::max));
     }

@@ -383,17 +383,13 @@ public final class CableMonitor implements FaultSource {
     return Optional.ofNullable(conclusions.get(link));
   }
 
-  /**
-   * Returns whether {@code link} is silent, and its flows have moved to other links. One chance
-   * gain marks a link as moved for good, so a named link needs that gain at present.
-   */
+  /** Returns whether {@code link} is silent, and its flows have moved to other links. */
   public boolean isVacated(int link) {
     FlowDeficit deficit = deficits.get(link);
     return deficit != null
         && deficit.kind() == FlowDeficit.Kind.SILENCE
         && !deficit.isProven()
-        && getHistory(link).isMoved
-        && (!getHistory(link).isNamed || getHistory(link).hasMovedFlows(deficit));
+        && getHistory(link).isMoved;
   }
 
   /** Forgets the windows of {@code link} so far, but not its usual counts. */
