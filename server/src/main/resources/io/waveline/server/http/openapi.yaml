@@ -881,7 +881,7 @@ components:
         headline: {type: string, description: Only with describe.}
         precision:
           type: object
-          description: Only with describe. The share of simulated events of this kind that had a link fault, by the fabric's faults a week. Absent if too few were measured.
+          description: Only with describe, for an unconfirmed advisory. The share of simulated advisories of this kind that had a link fault, by the fabric's faults a week. Absent if too few were measured.
           properties: {at_40_faults: {type: number}, at_150_faults: {type: number}}
         locations: {type: array, maxItems: 64, description: Only with describe., items: {$ref: "#/components/schemas/Link"}}
         url: {type: string, description: Only with describe. The console's page with the evidence.}

@@ -19,6 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Maintenance, shutdowns and power-offs must get no healthy link named. */
 class PlannedWorkTest {
+  /** The time for which blocking must last before its alarm. */
+  private static final int BLOCKING_DELAY_S = 30;
+
   @TempDir private Path directory;
 
   @Test
@@ -66,7 +69,7 @@ class PlannedWorkTest {
     fabric.addMaintenance("link", "L149", 40, 900);
     fabric.addEvent(faultyLink, 45, 900, impairment);
 
-    List<String> changes = fabric.analyzeRun(75, 2);
+    List<String> changes = fabric.analyzeRun(75 + BLOCKING_DELAY_S, 2);
 
     if (expectedAlarm == null) {
       assertThat(changes).isEmpty();
@@ -113,8 +116,12 @@ class PlannedWorkTest {
     fabric.addMaintenance("link", "L58", 40, 900);
     fabric.addEvent(faultyLink, 50, 900, "blackhole, flow_fraction: 0.3, direction: down");
 
-    assertThat(fabric.analyzeRun(expectedAlarm == null ? 100 : 75, 1))
-        .isEqualTo(expectedAlarm == null ? List.of() : List.of(expectedAlarm));
+    assertThat(fabric.analyzeRun(expectedAlarm == null ? 100 : 75 + BLOCKING_DELAY_S, 1))
+        .isEqualTo(
+            expectedAlarm == null
+                ? List.of()
+                : List.of(
+                    expectedAlarm, "suspected_fault L59 raised", "suspected_fault L59 alarmed"));
   }
 
   @Test
