@@ -77,8 +77,8 @@ final class DrainRun {
   /** By rack that exports in bursts: their period in windows. */
   final Map<Node, Integer> burstPeriods = new HashMap<>();
 
-  private final ClusterState state = new ClusterState();
-  final DrainLog log = state.getDrains();
+  private final MaintenanceLog scheduledMaintenance = new MaintenanceLog();
+  final DrainLog log = new DrainLog(() -> AnalysisSettings.ANALYSIS_VERSION, scheduledMaintenance);
 
   /** Whether records have the ifindex of a bundle's member, and not of the bundle. */
   boolean reportsMembers = true;
@@ -187,14 +187,11 @@ final class DrainRun {
   /** The maintenance begins in five minutes, and no window of the run has it. */
   void scheduleMaintenance(String link) {
     long startMs = getTimeMs() + 300_000;
-    state
-        .getMaintenance()
-        .startPeriod(
-            new Command.StartMaintenance(
-                new Maintenance(
-                    link + startMs, link, null, null, "test", startMs, startMs + 60_000)),
-            getTimeMs(),
-            _ -> {});
+    scheduledMaintenance.startPeriod(
+        new Command.StartMaintenance(
+            new Maintenance(link + startMs, link, null, null, "test", startMs, startMs + 60_000)),
+        getTimeMs(),
+        _ -> {});
   }
 
   /** Runs windows until the request is decided. */
