@@ -40,7 +40,7 @@ class OnCallCommandsTest {
   void inspectsAndSupersedesAnAlarm() throws Exception {
     try (TemporaryCluster cluster = new TemporaryCluster()) {
       Path dataset = cluster.resolve("dataset");
-      runCommand(0, "simulate", "tiny", "--output", dataset);
+      runCommand(0, "simulate", "tiny", "--duration", 85, "--output", dataset);
       String link =
           Json.MAPPER
               .readTree(Files.readAllBytes(dataset.resolve("truth.json")))
@@ -299,7 +299,7 @@ class OnCallCommandsTest {
   private static void assertStageTimes(String target) {
     List<WindowTimes> all = readTimes("windows", target, "--json", "--from", 0);
     List<WindowTimes> slowest = readTimes("windows", target, "--json", "--slowest", "--limit", 3);
-    assertThat(all).hasSize(12).isSortedAccordingTo(comparingLong(WindowTimes::startMs));
+    assertThat(all).hasSize(17).isSortedAccordingTo(comparingLong(WindowTimes::startMs));
     assertThat(slowest)
         .hasSize(3)
         .isSortedAccordingTo(comparingLong(WindowTimes::delayMs).reversed());
