@@ -84,7 +84,10 @@ final class LostMessageSize {
 
   /** Returns the records in each of {@code gapCount} messages that follow the delivered ones. */
   double getSize(double gapCount, double defaultSize) {
-    return messageCount == 0 ? defaultSize : boundSize(gapCount, fullSize);
+    if (messageCount == 0) {
+      return gapCount > MAX_LOST_PER_EMPTY_MESSAGE ? defaultSize : 0;
+    }
+    return boundSize(gapCount, fullSize);
   }
 
   private double boundSize(double gapCount, int maxSize) {

@@ -203,13 +203,20 @@ final class SourceLoss {
     // Nothing shows that the traffic of a source without deliveries falls with that of its peers.
     double minRate = level > 0 ? 0 : model.minRate;
     double rate = level > 0 ? level : predictRate();
+    // More traffic can hide how much of its last second a proven outage has taken.
+    boolean isCut =
+        !isLeading
+            && edge.isClosed
+            && edge.toSecond > edge.fromSecond + 1
+            && observation.mayBeTruncated
+            && observation.hasDivisibleSeconds();
     double records = 0;
     for (int second = fromSecond; second <= toSecond; second++) {
       if (observation.recordsBySecond[second] == 0
           || (observation.hasDivisibleSeconds() && (isLeading || observation.mayBeTruncated))
           || rate > SourceModel.SURGE_FACTOR * (double) observation.recordsBySecond[second]) {
         double expected = Math.max(minRate, rate * getExpectedProfile(second));
-        records += Math.max(0, expected - observation.getEmittedRecords(second));
+        records += isCut ? expected : Math.max(0, expected - observation.getEmittedRecords(second));
       } else if (isLeading && !observation.hasDivisibleSeconds() && timeoutSeconds > 1) {
         // The excess of the first message stands for the seconds before it that were idle.
         records += rate - observation.getEmittedRecords(second);

@@ -211,7 +211,7 @@ final class StreamModel {
                 - latestRule.getEnd(lastSequence, lastSize);
     if (latestRule != SequenceRule.CONSTANT && gap >= 0 && (double) gap <= maxUnits) {
       edge.isClosed = true;
-      double size = lostSize.getSize((double) gap, hasCarriedRecords() ? fabric.messageSize() : 0);
+      double size = lostSize.getSize((double) gap, fabric.messageSize());
       edge.records = (double) gap * (latestRule == SequenceRule.MESSAGES ? size : 1);
     }
   }

@@ -519,6 +519,25 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(400, second -> second % 40 != 0);
   }
 
+  /** The slow timers of the first racks give the others a horizon too. */
+  @ParameterizedTest
+  @EnumSource
+  void countsRacksWhoseRecordsAreAllLostBesideSlowTimers(SequenceUnit unit) {
+    ExportGenerator generator = createFabric(16, 0, 100);
+    for (int index = 0; index < 16; index++) {
+      ExportStream stream = generator.streams.get(index);
+      stream.unit = unit;
+      stream.refreshSeconds = 10;
+      if (index < 8) {
+        stream.recordRate = second -> second % 10 == 0 ? 1_000 : 0;
+      } else if (index < 12) {
+        // Only templates are sent at whole seconds.
+        stream.lossProbability = time -> time == Math.floor(time) ? 0 : 1;
+      }
+    }
+    generator.assertStatusIsRight(100, second -> second >= 20);
+  }
+
   @Test
   void countsTheSilenceOfASwitchThatWasNeverRouted() {
     ExportGenerator generator = createFabric(8, 0, 20);
