@@ -2,7 +2,7 @@ package io.waveline.detector.budget;
 
 /**
  * The stages of a window whose work depends on its flows, and the most operations of each. An
- * operation takes about 10 ns of one core.
+ * operation takes 7 to 25 ns of one core (journal/decisions/bounded-inference.md).
  */
 public enum Stage {
   /** Links that enter or stay on the watchlist. */
