@@ -21,7 +21,9 @@ import java.util.stream.IntStream;
  * miss: it returns zeros, and the pass that made it must be discarded.
  */
 public final class FetchedLinks {
-  private final FetchedIndex index;
+  private static final int TYPICAL_BYTES_PER_LINK = 100;
+
+private final FetchedIndex index;
   private final LinkCounts counts;
   private final LinkBaselines baselines;
   private final Parallelism parallelism;
@@ -40,7 +42,7 @@ public final class FetchedLinks {
   static byte[] encodeRows(
       BitSet rowLinks, RangeIndex links, LinkCounts counts, LinkBaselines baselines) {
     int[] slots = rowLinks.stream().map(links::getSlot).toArray();
-    BinaryWriter writer = new BinaryWriter();
+    BinaryWriter writer = new BinaryWriter(TYPICAL_BYTES_PER_LINK * (slots.length + 2));
     links.writeLinks(writer, rowLinks);
     counts.writeRows(writer, slots);
     baselines.writeRows(writer, slots);

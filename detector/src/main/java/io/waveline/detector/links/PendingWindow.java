@@ -1,5 +1,6 @@
 package io.waveline.detector.links;
 
+import io.waveline.common.BinaryWriter;
 import io.waveline.common.BinaryReader;
 import io.waveline.detector.observation.LinkView;
 import io.waveline.detector.partition.LinkRange;
@@ -22,7 +23,9 @@ record PendingWindow(RangeIndex links, LinkCounts counts, BitSet inactiveLinks) 
   /** A new version must migrate it, because the {@link LearnCommand} refers to it. */
   private static final Section SECTION = new Section("pending_window", 1);
 
-  static PendingWindow create(LinkView view, RangeIndex links) {
+  private static final int TYPICAL_BYTES_PER_LINK = 40;
+
+static PendingWindow create(LinkView view, RangeIndex links) {
     BitSet inactiveLinks = new BitSet();
     links.getSwitchLinks().stream()
         .filter(link -> isInactive(link, view))
@@ -54,7 +57,8 @@ record PendingWindow(RangeIndex links, LinkCounts counts, BitSet inactiveLinks) 
     RangeIndex podLinks = RangeIndex.of(pod);
     podCheckpoint.writeSection(
         SECTION,
-        writer -> {
+new BinaryWriter(TYPICAL_BYTES_PER_LINK * pod.getLinkCount()),
+ writer -> {
           podLinks.writeLinks(writer, inactiveLinks);
           counts.writeLearnedRows(writer, podLinks.listSlots(links));
         });
