@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 public final class FetchedLinks {
   private static final int TYPICAL_BYTES_PER_LINK = 100;
 
-private final FetchedIndex index;
+  private final FetchedIndex index;
   private final LinkCounts counts;
   private final LinkBaselines baselines;
   private final Parallelism parallelism;

@@ -1,7 +1,7 @@
 package io.waveline.detector.links;
 
-import io.waveline.common.BinaryWriter;
 import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
 import io.waveline.detector.observation.LinkView;
 import io.waveline.detector.partition.LinkRange;
 import io.waveline.detector.rounds.LinkCounts;
@@ -25,7 +25,7 @@ record PendingWindow(RangeIndex links, LinkCounts counts, BitSet inactiveLinks) 
 
   private static final int TYPICAL_BYTES_PER_LINK = 40;
 
-static PendingWindow create(LinkView view, RangeIndex links) {
+  static PendingWindow create(LinkView view, RangeIndex links) {
     BitSet inactiveLinks = new BitSet();
     links.getSwitchLinks().stream()
         .filter(link -> isInactive(link, view))
@@ -57,8 +57,8 @@ static PendingWindow create(LinkView view, RangeIndex links) {
     RangeIndex podLinks = RangeIndex.of(pod);
     podCheckpoint.writeSection(
         SECTION,
-new BinaryWriter(TYPICAL_BYTES_PER_LINK * pod.getLinkCount()),
- writer -> {
+        new BinaryWriter(TYPICAL_BYTES_PER_LINK * pod.getLinkCount()),
+        writer -> {
           podLinks.writeLinks(writer, inactiveLinks);
           counts.writeLearnedRows(writer, podLinks.listSlots(links));
         });
