@@ -181,9 +181,10 @@ final class SourceLoss {
                   predictRate(), edge.isClosed && observation.hadTimer ? observation.rate : 0);
       double records = countFlushes(edge) * flushRecords;
       if (observation.recordsBySecond[edgeSecond] > 0
-          && (isLeading
-              ? observation.hasDivisibleSeconds() || edge.isClosed
-              : observation.endsWithFullMessage)) {
+          && (edge.isClosed
+              || (isLeading
+                  ? observation.hasDivisibleSeconds()
+                  : observation.endsWithFullMessage))) {
         int extraSeconds = (int) Math.ceil(model.timer.getFlushSeconds()) - 1;
         records +=
             Math.max(

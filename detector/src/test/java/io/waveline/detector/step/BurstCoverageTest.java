@@ -309,6 +309,24 @@ class BurstCoverageTest {
     countsThePartThatEachFlushLoses(Format.IPFIX, 10_000, 40, 32, false, 3, 20_000, 3);
   }
 
+  /**
+   * Each flush has two parts that end with a partly filled datagram. Three racks lose the second.
+   */
+  @Test
+  void countsTheLostEndOfAFlushAfterAPartlyFilledMessage() throws MalformedDatagramException {
+    Random random = new Random(1);
+    for (int index = 0; index < EXPORTER_COUNT; index++) {
+      WireExporter exporter = new WireExporter(Format.IPFIX, index, 1, BOOT_MS, random);
+      exportDatagram(exporter, index, 0, 0, false);
+      for (int offsetMs = 300 * index; offsetMs < DURATION_MS; offsetMs += WINDOW_MS) {
+        exportFlush(exporter, index, offsetMs, 100, false);
+        exportFlush(exporter, index, offsetMs, 150, index < 3 && offsetMs >= 40_000);
+      }
+    }
+
+    assertStatusIsRight();
+  }
+
   /** Such a flush resembles one that has lost its end. */
   @Test
   void countsTheLostStartAfterAFlushThatEndsWithAFullMessage() throws MalformedDatagramException {
