@@ -5,6 +5,8 @@ import static io.waveline.cluster.pipeline.node.NodeServices.TICK_MS;
 import io.waveline.cluster.timing.SpeedComparison;
 import io.waveline.cluster.timing.Timing.SpeedProbe;
 import io.waveline.common.Windows;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when this process gives up the localizer's role. A late window only starts {@link
@@ -24,6 +26,7 @@ public final class LocalizerWatchdog {
     BLOCKED
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(LocalizerWatchdog.class);
   private static final long INITIAL_TIMEOUT_MS = 20_000;
 
   /** For an attempt's first comparisons. It is no multiple of the window length. */
@@ -86,10 +89,19 @@ public final class LocalizerWatchdog {
     blockedMs += activity == Activity.BLOCKED ? TICK_MS : 0;
     // A window's own garbage collections could slow the probes of one localizer after another.
     boolean hasSlowFirstWindow = attemptsSinceCommit > 0 && lagMs > 0;
-    isExpired |=
+    boolean isSlowOrBlocked =
         blockedMs >= limitMs
             || (lagMs == limitMs && slowCount >= MAX_SLOW_COUNT)
             || (!hasSlowFirstWindow && severelySlowCount >= MAX_SEVERELY_SLOW_COUNT);
+    if (isSlowOrBlocked && !isExpired) {
+      isExpired = true;
+      LOG.warn(
+          "giving up the localizer's role: windows waited {} ms for this node, {} ms without computing,"
+              + " and it was slower than the others in {} comparisons in a row",
+          lagMs,
+          blockedMs,
+          slowCount);
+    }
 
     needsComparison |=
         activity != Activity.IDLE && Math.max(windowAgeMs, lagMs) >= Windows.LENGTH_MS;
