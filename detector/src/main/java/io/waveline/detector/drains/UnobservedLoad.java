@@ -2,6 +2,7 @@ package io.waveline.detector.drains;
 
 import io.waveline.common.Windows;
 import io.waveline.detector.exporters.SliceLatencies;
+import io.waveline.detector.observation.LocalCoverage;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.observation.PathlessLoad;
 import io.waveline.detector.scoring.FabricLayout;
@@ -73,14 +74,17 @@ final class UnobservedLoad {
     this.observation = observation;
     topology = observation.getTopology();
     layout = FabricLayout.of(topology);
-    // The hosts of a switch that is silent during its maintenance may still send.
-    unreported =
-        new HiddenLoad(
-            findUnreportedSwitches(),
-            rack ->
-                observation.context().getMaintainedLinks().containsDevice(rack)
-                    && !observation.coverage().hasRecords(rack));
+    unreported = new HiddenLoad(findUnreportedSwitches(), this::isSilent);
     unexported = new HiddenLoad(findAwaitedSwitches(pods), _ -> false);
+  }
+
+  /**
+   * The hosts of a rack that lacks all its records, or is silent in maintenance, may still send.
+   */
+  private boolean isSilent(int rack) {
+    return !observation.coverage().hasRecords(rack)
+        && (observation.coverage().getCoverage(rack) < LocalCoverage.MIN_LINK_COVERAGE
+            || observation.context().getMaintainedLinks().containsDevice(rack));
   }
 
   boolean hidesLoad(int link) {
@@ -139,10 +143,10 @@ final class UnobservedLoad {
 
   /**
    * A flow cache can hold a long flow for its active timeout. Until a record has shown that, it may
-   * be the longest that is supported. Packet samples are not cached.
+   * be the longest that is supported. Sampled NetFlow caches its packet samples too.
    */
   private int getRequiredCount(int device) {
-    if (!layout.isExporting(device) || layout.testPacketSampling(device) == 1) {
+    if (!layout.isExporting(device)) {
       return MIN_WINDOW_COUNT;
     }
     int seconds = observation.sliceLatencies().getMeasuredTimeoutSeconds(device);
