@@ -46,10 +46,10 @@ final class ReroutedFlows {
   private final RoutingView routing;
   private final Tracer tracer;
   private final BitSet faultyLinks;
-  private final List<Test> tests = new ArrayList<>();
+  private final List<PathCheck> checks = new ArrayList<>();
 
   /** {@code hasLeftFault} traces the earlier paths of {@code flow}. Any thread may call it. */
-  private record Test(SlowFlow flow, BooleanSupplier hasLeftFault) {}
+  private record PathCheck(SlowFlow flow, BooleanSupplier hasLeftFault) {}
 
   private ReroutedFlows(Observation observation, BitSet faultyLinks) {
     this.observation = observation;
@@ -82,11 +82,11 @@ final class ReroutedFlows {
       }
       if (!candidate.hasAlarm()
           && !candidate.isCongested()
-          && flows.tests.size() < MAX_TRACED_FLOW_COUNT) {
+          && flows.checks.size() < MAX_TRACED_FLOW_COUNT) {
         if (cause.isOpaque()) {
-          flows.addOpaqueTests(cause, (BitSet) blackholes.clone());
+          flows.addOpaqueChecks(cause, (BitSet) blackholes.clone());
         } else {
-          flows.addTests(cause);
+          flows.addChecks(cause);
         }
       }
       blackholes.set(cause.link, sumBlockedRates(cause) >= MIN_BLOCKED_RATE);
@@ -94,8 +94,8 @@ final class ReroutedFlows {
     observation
         .parallelism()
         .mapElements(
-            flows.tests,
-            test -> Optional.of(test.flow).filter(_ -> test.hasLeftFault.getAsBoolean()))
+            flows.checks,
+            check -> Optional.of(check.flow).filter(_ -> check.hasLeftFault.getAsBoolean()))
         .forEach(result -> result.ifPresent(flow -> rates.setBaselineRate(flow.index, 1)));
   }
 
@@ -104,7 +104,7 @@ final class ReroutedFlows {
    * with only its longest flows. A flow whose routes changed may have left any stronger cause that
    * blocks flows between its hosts. {@code blackholes} are the links of those causes.
    */
-  private void addOpaqueTests(WindowEvidence cause, BitSet blackholes) {
+  private void addOpaqueChecks(WindowEvidence cause, BitSet blackholes) {
     if (blackholes.isEmpty()) {
       return;
     }
@@ -112,8 +112,8 @@ final class ReroutedFlows {
         .forEach(
             flow -> {
               FlowKey key = PossiblePaths.createKey(flow.record, observation.getTopology());
-              tests.add(
-                  new Test(
+              checks.add(
+                  new PathCheck(
                       flow,
                       () ->
                           mayHaveLeft(key, flow.record, blackholes)
@@ -127,7 +127,7 @@ final class ReroutedFlows {
         .map(member -> member.flow)
         .filter(flow -> isTested.test(flow.record))
         .distinct()
-        .limit(MAX_TRACED_FLOW_COUNT - tests.size())
+        .limit(MAX_TRACED_FLOW_COUNT - checks.size())
         .toList();
   }
 
@@ -158,13 +158,14 @@ final class ReroutedFlows {
             .anyMatch(directedLink -> links.get(directedLink >> 1));
   }
 
-  private void addTests(WindowEvidence cause) {
+  private void addChecks(WindowEvidence cause) {
     if (faultyLinks.isEmpty()) {
       return;
     }
     for (SlowFlow flow : listFlows(cause, record -> record.getBand() != Severity.MILD)) {
-      tests.add(
-          new Test(flow, () -> findLeftLinks(flow.record).intStream().anyMatch(faultyLinks::get)));
+      checks.add(
+          new PathCheck(
+              flow, () -> findLeftLinks(flow.record).intStream().anyMatch(faultyLinks::get)));
     }
   }
 
