@@ -1,5 +1,7 @@
 # Estimating coverage
 
+The forecasts of this page were replaced by [a horizon](coverage-horizon.md).
+
 ## Problem
 
 Sequence gaps show loss only when a later message arrives. The window in which a collector dies has no such
