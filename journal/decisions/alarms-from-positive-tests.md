@@ -1,0 +1,52 @@
+# Alarms from positive tests
+
+## Problem
+
+`SignaturePolicy` raised an alarm when no modelled cause explained the flows. Every kind of event that nobody had modelled
+was therefore a fault, and each set of unseen kinds added false alarms and then rules.
+
+## Decisions
+
+- **An alarm needs four tests**: contrast, blindness, no queue and persistence. [Alarm policy](../../docs/internals/alarm-policy.md) defines
+  them. None knows a kind of event. Attribution is only their trigger, and naming does not wait for them.
+- **A test has three results.** *Ambiguous* means that no input can tell the fault from another event on the same link. Such a fault gets a confirmed
+  advisory. A host's only link is always ambiguous, because the host can imitate any fault of it.
+- **Contrast reuses the sibling comparison** of the attribution, so workers send nothing new and no link outside the candidates has state.
+- **A confined fault is masked and is no control.** Otherwise several faults at one switch fail each other's contrast, and a drain cannot be verified.
+  Masking only the windows in which the fault shows raised a false alarm in `short-flaps`.
+- **Blindness uses only the channels that show the fault**, because the server is confounded with the direction. A flow's role and TCP state are no attributes,
+  because they depend on the impairment.
+- **Time in which other links shared the impairment does not count for persistence.** The ports of a switch recover one by one, and the last one
+  looked like a lasting blackhole. Outages over 45 s apart are separate events.
+- **The queue test is wider than the prototype's**, which gave an alarm to 57 of 98 clear faults between switches in the calibration. It also passes impairments that no queue
+  has, if all flows have them: timeouts on over 5% of single packets, the delay of over 300 MB, and a ceiling at which the load would leave 50 records.
+
+## Rejected
+
+Further ways to pass the queue test, on calibration runs without the causes:
+
+| Rule | Faults gained | Bulk copies admitted |
+| --- | --- | --- |
+| A lossless delay with a window of 0.4 MB | 14 | 12 |
+| A delay over 18 ms | 12 | 8 |
+| A ceiling at which the load would leave 20 records | 9 | 6 |
+
+Heavy loss at 20 nats instead of 40 admitted a microburst, and so did a brief delay on a port with spare capacity.
+
+## Contribution of each test
+
+On the calibration seeds, with `--no-causes`, a link fault won 422 times on healthy links between switches. All four tests leave one alarm: a
+`premature_advertisement` that blocked one link for 40 s. The thresholds were fitted to these runs.
+
+| Dropped test | Contrast | Blindness | No queue | Persistence |
+| --- | --- | --- | --- | --- |
+| False alarms | 83 | 2 | 86 | 12 |
+
+Blindness earns little on these kinds. [Accuracy](../../docs/accuracy.md#alarms) has the figures of fresh seeds.
+
+## Left
+
+- Confirmed advisories have no alert of their own, no promotion to an alarm, and no review of a repair. A `host_or_link` conclusion is never confirmed.
+- Microbursts and bulk copies give far more than the 50 false confirmed advisories a week that the design allows.
+- Loss on a host's only link raises no alarm. The design allows one only after a run of 100,000 events, which was not made.
+- The weekly rate of false alarms is not established: it needs the 66 runs of `week`, and kinds that nobody has seen yet.
