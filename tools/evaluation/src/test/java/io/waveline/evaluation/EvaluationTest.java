@@ -55,11 +55,12 @@ class EvaluationTest {
     List<Fault> faults = runs.stream().flatMap(run -> run.faults().stream()).toList();
     assertThat(faults).hasSize(6).allMatch(fault -> fault.faultClass() == FaultClass.CLEAR);
     assertThat(faults).allSatisfy(fault -> assertThat(fault.getNamingS()).isLessThanOrEqualTo(25));
-    // Blocking must last for 30 s, and the stalled flows are exported later.
+    // Only the loss passes the queue test. Blocking must last for 30 s, and the stalled flows are
+    // exported later.
     assertThat(faults)
         .allSatisfy(
             fault ->
-                assertThat(fault.isOnHostLink() ? fault.confirmedS() : fault.alarmS())
+                assertThat(fault.kind().equals("loss") ? fault.alarmS() : fault.confirmedS())
                     .isLessThanOrEqualTo(fault.isOnHostLink() ? 25 + 30 : 25));
     assertNoFalseAlarm(runs);
     assertThat(runs.getFirst().baselines())
