@@ -514,6 +514,21 @@ final class DrainGrantPropertyTest {
         .hasSizeLessThanOrEqualTo(safeRequests.size() / 20);
   }
 
+  @Test
+  void endsTheWaitForTheExportersAlthoughWindowsKeepLosingMessages() {
+    startRun(4, 0.1, new RandomFabric.Cabling(2, false));
+    for (int period = 0; period < 2; period++) {
+      run.runWindows(8);
+      run.messageLossRate = 0.3;
+      run.runWindows(1);
+      run.messageLossRate = 0;
+    }
+
+    run.runWindows(6);
+
+    assertThat(run.listSafeCables()).isNotEmpty();
+  }
+
   /** The first draws of {@link Random} are alike for small seeds. */
   private static Random createRandom(int seed) {
     return new Random(new Random(seed).nextLong());

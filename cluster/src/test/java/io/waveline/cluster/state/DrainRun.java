@@ -89,6 +89,9 @@ final class DrainRun {
   /** The racks that send no message. */
   final Set<Node> silentRacks = new HashSet<>();
 
+  /** The share of the messages that are lost. */
+  double messageLossRate;
+
   /** Changes each record of a rack before its export. */
   Consumer<FlowRecord> editRecord = _ -> {};
 
@@ -306,7 +309,9 @@ final class DrainRun {
         writer.start(exporter.getAddress(), 0, sequences.getOrDefault(exporter, 0L), timeMs);
         part.forEach(writer::addRecord);
         sequences.merge(exporter, (long) part.size(), Long::sum);
-        messages.add(writer.finish().toByteArray());
+        if (messageLossRate == 0 || random.nextDouble() >= messageLossRate) {
+          messages.add(writer.finish().toByteArray());
+        }
       }
     }
     return messages;

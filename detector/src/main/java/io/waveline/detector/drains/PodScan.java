@@ -6,7 +6,6 @@ import static io.waveline.detector.drains.PodLoads.LATEST;
 
 import io.waveline.detector.drains.LoadRequest.SwitchInputs;
 import io.waveline.detector.observation.LinkView;
-import io.waveline.detector.observation.LocalCoverage;
 import io.waveline.detector.observation.PathlessLoad;
 import io.waveline.detector.partition.LinkRange;
 import io.waveline.fabric.Topology;
@@ -78,9 +77,7 @@ final class PodScan {
     for (int device = pod.switches().start(); device < pod.switches().end(); device++) {
       int count =
           history.countObservedWindow(
-              device,
-              request.getInputs(device).coverage() >= LocalCoverage.MIN_LINK_COVERAGE,
-              request.isComplete());
+              device, request.getInputs(device).coverage(), request.isComplete());
       if (count < RecentLoads.MAX_WINDOW_COUNT) {
         observedCounts.put(device, count);
       }

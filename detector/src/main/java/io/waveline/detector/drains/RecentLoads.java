@@ -3,6 +3,7 @@ package io.waveline.detector.drains;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.baseline.FabricRates;
+import io.waveline.detector.observation.LocalCoverage;
 import io.waveline.detector.partition.IndexRange;
 import io.waveline.detector.partition.LinkRange;
 import io.waveline.detector.partition.PartitionLayout;
@@ -35,6 +36,9 @@ public final class RecentLoads {
   private static final int FIRST_VERSION_WITH_LONG_TERM_MEANS = 2;
   private static final int FIRST_VERSION_WITH_OBSERVED_COUNTS = 3;
   private static final int MIN_SPAN_WINDOW_COUNT = MAX_WINDOW_COUNT / 2;
+
+  /** A window with more of a switch's records shows a part of any burst, and restarts no wait. */
+  private static final double MAX_LOST_BURST_COVERAGE = 0.25;
 
   /** The age of a link until its first complete window without a fault nearby. */
   private static final short UNOBSERVED_AGE = -1;
@@ -234,12 +238,17 @@ public final class RecentLoads {
 
   /**
    * Counts the latest window if it covers the switch {@code device}, and returns its count. An
-   * incomplete window may have lost the only burst so far, so it restarts a count that is not full.
+   * incomplete window that lacks most of its records may have lost the only burst so far, so it
+   * restarts a count that is not full.
    */
-  int countObservedWindow(int device, boolean isCovered, boolean isComplete) {
+  int countObservedWindow(int device, double coverage, boolean isComplete) {
     int index = device - switches.start();
-    if (observedCounts[index] < MAX_WINDOW_COUNT && (isCovered || !isComplete)) {
-      observedCounts[index] = (short) (isCovered ? observedCounts[index] + 1 : 0);
+    if (observedCounts[index] < MAX_WINDOW_COUNT) {
+      if (coverage >= LocalCoverage.MIN_LINK_COVERAGE) {
+        observedCounts[index]++;
+      } else if (!isComplete && coverage < MAX_LOST_BURST_COVERAGE) {
+        observedCounts[index] = 0;
+      }
     }
     return observedCounts[index];
   }
