@@ -27,6 +27,10 @@ final class SystemEventLoop implements EventLoop {
   private static final Logger LOGGER = LoggerFactory.getLogger(SystemEventLoop.class);
   private static final int IO_THREAD_COUNT = 8;
   private static final int RESOLVER_THREAD_COUNT = 4;
+
+  /** A node's short periodic probe must not wait for a long one, or the node would seem slow. */
+  private static final int PROBE_THREAD_COUNT = 2;
+
   private static final int IDLE_THREAD_TIMEOUT_SECONDS = 30;
   private static final byte[] PROBE_INPUT = new byte[256 << 10];
 
@@ -48,7 +52,7 @@ final class SystemEventLoop implements EventLoop {
     computePool = createPool(computeThreads, computeThreadCount);
     ioPool = createPool(name + "-io", IO_THREAD_COUNT);
     resolverPool = createPool(name + "-resolver", RESOLVER_THREAD_COUNT);
-    probePool = createPool(name + "-probe", 1);
+    probePool = createPool(name + "-probe", PROBE_THREAD_COUNT);
   }
 
   @Override
