@@ -35,14 +35,17 @@ Heavy loss at 20 nats instead of 40 admitted a microburst, and so did a brief de
 
 ## Contribution of each test
 
-On the calibration seeds, with `--no-causes`, a link fault won 422 times on healthy links between switches. All four tests leave one alarm: a
-`premature_advertisement` that blocked one link for 40 s. The thresholds were fitted to these runs.
+The runs have 524 events of `held-out`, `held-out-2` and two scenarios of events between switches, from seed 6400000, with `--no-causes --record`.
+No calibration used these seeds. The table counts false alarms in the replay.
 
-| Dropped test | Contrast | Blindness | No queue | Persistence |
-| --- | --- | --- | --- | --- |
-| False alarms | 83 | 2 | 86 | 12 |
+| Links | Wins of a link fault | All tests | Without contrast | Without blindness | Without no queue | Without persistence |
+| --- | --- | --- | --- | --- | --- | --- |
+| Between switches | 289 | 1 | 1 | 1 | 68 | 9 |
+| Of hosts | 496 | 0 | 26 | 0 | 0 | 0 |
 
-Blindness earns little on these kinds. [Accuracy](../../docs/accuracy.md#alarms) has the figures of fresh seeds.
+The remaining alarm is a `deep_buffer_elephants` that passed for a ceiling; with the causes, these seeds raise none. Contrast overlaps with persistence, which
+also reads the sibling comparison. Blindness removes nothing that the other tests leave. The causes are still needed: without them, 157 links got a
+confirmed advisory. [Accuracy](../../docs/accuracy.md#alarms) has the figures with the causes.
 
 ## Left
 
