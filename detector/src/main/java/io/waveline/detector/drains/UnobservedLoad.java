@@ -37,12 +37,12 @@ final class UnobservedLoad {
     private final BitSet switches;
     private final boolean hidesFabric;
 
-    /** {@code isSilent} selects further racks whose hosts count toward the share. */
-    HiddenLoad(BitSet switches, IntPredicate isSilent) {
+    /** {@code isUnseen} selects further racks whose hosts count toward the share. */
+    HiddenLoad(BitSet switches, IntPredicate isUnseen) {
       this.switches = switches;
       BitSet hosts = new BitSet();
       for (int device = 0; device < topology.getSwitchCount(); device++) {
-        if (topology.getTier(device) == 1 && (switches.get(device) || isSilent.test(device))) {
+        if (topology.getTier(device) == 1 && (switches.get(device) || isUnseen.test(device))) {
           topology
               .listEgressLinks(device)
               .map(topology::getTargetDevice)
@@ -74,7 +74,11 @@ final class UnobservedLoad {
     this.observation = observation;
     topology = observation.getTopology();
     layout = FabricLayout.of(topology);
-    unreported = new HiddenLoad(findUnreportedSwitches(), this::isSilent);
+    // The traffic of a rack with unknown routes is only assumed to spread evenly.
+    unreported =
+        new HiddenLoad(
+            findUnreportedSwitches(),
+            rack -> isSilent(rack) || observation.context().routing().hasUnknownRoute(rack));
     unexported = new HiddenLoad(findAwaitedSwitches(pods), _ -> false);
   }
 
