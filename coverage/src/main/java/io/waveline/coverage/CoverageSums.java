@@ -5,8 +5,8 @@ import static io.waveline.coverage.StreamTally.WINDOW_SECONDS;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
 import java.util.List;
 
@@ -61,7 +61,7 @@ public final class CoverageSums {
 
   final LastSecondSums lastSecond = new LastSecondSums();
 
-  private final Int2ObjectMap<PeerSums> groups = new Int2ObjectAVLTreeMap<>();
+  private final Long2ObjectMap<PeerSums> groups = new Long2ObjectAVLTreeMap<>();
   private final PeerSums fabric = new PeerSums();
   private final long[] totals = new long[Total.values().length];
 
@@ -228,18 +228,20 @@ public final class CoverageSums {
     return get(Total.MISSED_RACKS) <= MAX_MISSED_RACK_SHARE * get(Total.BUSY_RACKS);
   }
 
-  private PeerSums getOrAddGroup(int key) {
-    return groups.computeIfAbsent(key, (int _) -> new PeerSums());
+  private PeerSums getOrAddGroup(long key) {
+    return groups.computeIfAbsent(key, (long _) -> new PeerSums());
   }
 
-  private static int getGroupKey(Topology topology, int device) {
-    return topology.getTier(device) * topology.getRegionCount() + topology.getRegionIndex(device);
+  /** The tier of a switch without a path to any host is {@link Integer#MAX_VALUE}. */
+  private static long getGroupKey(Topology topology, int device) {
+    return (long) topology.getTier(device) * topology.getRegionCount()
+        + topology.getRegionIndex(device);
   }
 
   public void writeTo(BinaryWriter writer) {
     writer.writeList(
-        groups.int2ObjectEntrySet(),
-        (entry, _) -> entry.getValue().writeTo(writer.writeVarLong(entry.getIntKey())));
+        groups.long2ObjectEntrySet(),
+        (entry, _) -> entry.getValue().writeTo(writer.writeVarLong(entry.getLongKey())));
     fabric.writeTo(writer);
     lastSecond.writeTo(writer);
     writeArray(totals, writer);
@@ -250,7 +252,7 @@ public final class CoverageSums {
   public static CoverageSums readFrom(BinaryReader reader) {
     CoverageSums sums = new CoverageSums();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      sums.getOrAddGroup(reader.readVarInt()).readSums(reader);
+      sums.getOrAddGroup(reader.readVarLong()).readSums(reader);
     }
     sums.fabric.readSums(reader);
     sums.lastSecond.readSums(reader);
