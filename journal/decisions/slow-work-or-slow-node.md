@@ -33,6 +33,9 @@ The probe grew from 0.03 s to about 0.2 s, to span several periods of a CPU quot
 **A wrong guess.** The first version allowed any computing node a factor of `1 + 1/threads` for sharing its cores with the probe. A serial step leaves cores
 free, so a localizer at a third of the speed then kept its role for good. The allowance now follows the measured number of busy threads.
 
+**A second one.** The longer probe shared one thread with that of `ComputeMonitor`, which then waited behind it and reported the node as slow by its constant limit.
+On machines that are all loaded, that would again have excluded nodes without a comparison. The two probes now have a thread each.
+
 ## Results
 
 `SlowWorkTest`, in simulated time, on the same test code before and after.

@@ -2,6 +2,7 @@ package io.waveline.cluster.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.cluster.pipeline.localizer.SenderTracker;
 import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.protocol.Frame;
 import java.util.ArrayList;
@@ -40,8 +41,11 @@ class SenderTimeoutTest {
     live.sendWindows(1, 3);
     cluster.simulation.getMachine("delayed").pause();
     IntStream.range(0, 3).forEach(cluster::startNode);
-    cluster.waitUntilAllOwnShards();
-    cluster.simulation.runFor(6_000);
+    // The period starts with the first attempt, which need not include every node.
+    cluster.waitUntil(
+        () ->
+            IntStream.range(0, 3).anyMatch(id -> cluster.getStatistics(id).ownedShardCount() > 0));
+    cluster.simulation.runFor(SenderTracker.GRACE_PERIOD_MS - 1_500);
     cluster.simulation.getMachine("delayed").resume();
     cluster.waitUntil(delayed::isResolved);
 
