@@ -4,7 +4,9 @@ import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -38,9 +40,14 @@ public final class FairOrder {
    * the first of {@link #interleaveByDevice} for the other.
    *
    * @param items ordered strongest first
+   * @param isExplained tests whether an item already has a cause, and so yields in the second half
    */
   public static <T> List<T> selectItems(
-      List<T> items, int maxCount, ToIntFunction<T> getLink, Topology topology) {
+      List<T> items,
+      int maxCount,
+      ToIntFunction<T> getLink,
+      Predicate<T> isExplained,
+      Topology topology) {
     if (items.size() <= maxCount) {
       return items;
     }
@@ -49,6 +56,8 @@ public final class FairOrder {
     selected.set(0, strongestCount);
     sortIndexes(items, getLink, topology)
         .filter(index -> index >= strongestCount)
+        .boxed()
+        .sorted(Comparator.comparing(index -> isExplained.test(items.get(index))))
         .limit(maxCount - strongestCount)
         .forEach(selected::set);
     return selected.stream().mapToObj(items::get).toList();

@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Selects the candidates whose flows are sampled for attribution, and how densely. */
 final class SampleRequests {
@@ -44,7 +45,7 @@ final class SampleRequests {
    * cannot raise an alarm yet, only the strongest are sampled, so that faults keep large samples.
    */
   static List<SampleRequest> createRequests(
-      Collection<Candidate> candidates, Observation observation) {
+      Collection<Candidate> candidates, Predicate<Integer> isCongested, Observation observation) {
     Topology topology = observation.getTopology();
     List<Map.Entry<Integer, Double>> ranks =
         candidates.stream()
@@ -66,7 +67,8 @@ final class SampleRequests {
     }
     List<Integer> links =
         new ArrayList<>(
-            FairOrder.selectItems(eligibleLinks, MAX_SAMPLE_COUNT, link -> link, topology));
+            FairOrder.selectItems(
+                eligibleLinks, MAX_SAMPLE_COUNT, link -> link, isCongested, topology));
     observation.budget().addDeferredTasks(Stage.SAMPLES, eligibleLinks.size() - links.size());
     // Alarms are reviewed, and hosts audited, only with samples that no suspect needs.
     candidates.stream()

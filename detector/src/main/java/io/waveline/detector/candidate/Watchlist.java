@@ -159,7 +159,8 @@ public final class Watchlist implements WatchedLinks {
         links,
         HashLimits.computeHashLimits(listCandidates(), thinnedLinks, observation),
         findExcludedLinks(links, observation),
-        SampleRequests.createRequests(candidates.values(), observation));
+        SampleRequests.createRequests(
+            candidates.values(), link -> isCongested(link, observation), observation));
   }
 
   /** A hit that is deferred keeps its sums in the candidate filter. */
@@ -176,7 +177,7 @@ public final class Watchlist implements WatchedLinks {
    * Removes the links beyond the bound from {@code ranks}, and returns the others from the
    * strongest. Links with an alarm or an advisory are neither removed nor returned.
    */
-  private static List<Integer> evictLinks(Map<Integer, Double> ranks, Observation observation) {
+  private List<Integer> evictLinks(Map<Integer, Double> ranks, Observation observation) {
     List<Integer> rankedLinks =
         ranks.entrySet().stream()
             .filter(entry -> entry.getValue() < Double.MAX_VALUE)
@@ -187,13 +188,23 @@ public final class Watchlist implements WatchedLinks {
             .toList();
     List<Integer> keptLinks =
         FairOrder.selectItems(
-            rankedLinks, MAX_CANDIDATE_COUNT, link -> link, observation.getTopology());
+            rankedLinks,
+            MAX_CANDIDATE_COUNT,
+            link -> link,
+            link -> isCongested(link, observation),
+            observation.getTopology());
     Set<Integer> keptSet = Set.copyOf(keptLinks);
     rankedLinks.stream().filter(link -> !keptSet.contains(link)).forEach(ranks::remove);
     WorkBudget budget = observation.budget();
     budget.spendOperations(Stage.CANDIDATES, (long) CANDIDATE_COST * keptLinks.size());
     budget.addDeferredTasks(Stage.CANDIDATES, rankedLinks.size() - keptLinks.size());
     return keptLinks;
+  }
+
+  /** Returns whether this window's load or an earlier fit shows a full queue on {@code link}. */
+  private boolean isCongested(int link, Observation observation) {
+    return observation.scans().floodedLinks().containsKey(link)
+        || (containsLink(link) && getCandidate(link).isCongested());
   }
 
   /**

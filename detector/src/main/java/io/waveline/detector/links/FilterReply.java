@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -46,9 +47,10 @@ public record FilterReply(
             view.getTopology(), view.counts(), view.model(), view.baselines());
     BitSet droppedLinks = new BitSet();
     VolumeDrop.findDroppedLinks(view).forEach(droppedLinks::set);
+    Map<Integer, Double> floodedLinks = Incasts.findFloodedLinks(view);
     return new FilterReply(
-        selectHits(hits, rankedLinks, view.getTopology()),
-        Incasts.findFloodedLinks(view),
+        selectHits(hits, rankedLinks, floodedLinks.keySet(), view.getTopology()),
+        floodedLinks,
         findFullLinks(view, links),
         droppedLinks);
   }
@@ -58,7 +60,7 @@ public record FilterReply(
         new FilterReply(new ArrayList<>(), new TreeMap<>(), new BitSet(), new BitSet());
     replies.forEach(reply -> merged.addFrom(new BinaryReader(reply.body())));
     return new FilterReply(
-        selectHits(merged.hits, rankedLinks, topology),
+        selectHits(merged.hits, rankedLinks, merged.floodedLinks.keySet(), topology),
         merged.floodedLinks,
         merged.fullDirectedLinks,
         merged.droppedDirectedLinks);
@@ -90,11 +92,14 @@ public record FilterReply(
 
   /**
    * Returns, sorted by link, the hits of {@code rankedLinks} and two watchlists of others: the
-   * strongest, and the strongest of each pod. Both keep a prefix of each pod's hits, so the result
-   * is the same for partitions of any size.
+   * strongest, and the strongest of each pod besides {@code floodedLinks}. Both keep a prefix of
+   * each pod's hits, so the result is the same for partitions of any size.
    */
   private static List<CandidateFilter.Hit> selectHits(
-      List<CandidateFilter.Hit> hits, BitSet rankedLinks, Topology topology) {
+      List<CandidateFilter.Hit> hits,
+      BitSet rankedLinks,
+      Set<Integer> floodedLinks,
+      Topology topology) {
     List<CandidateFilter.Hit> newHits =
         hits.stream()
             .filter(hit -> !rankedLinks.get(hit.link()))
@@ -106,7 +111,10 @@ public record FilterReply(
     return Stream.of(
             hits.stream().filter(hit -> rankedLinks.get(hit.link())),
             newHits.stream().limit(Watchlist.MAX_CANDIDATE_COUNT),
-            FairOrder.interleaveByGroup(newHits, hit -> pods.findLinkPartition(hit.link())).stream()
+            FairOrder.interleaveByGroup(
+                    newHits.stream().filter(hit -> !floodedLinks.contains(hit.link())).toList(),
+                    hit -> pods.findLinkPartition(hit.link()))
+                .stream()
                 .limit(Watchlist.MAX_CANDIDATE_COUNT))
         .flatMap(selected -> selected)
         .distinct()

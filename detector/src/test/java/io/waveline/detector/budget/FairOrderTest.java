@@ -34,8 +34,16 @@ class FairOrderTest {
 
   @Test
   void selectsTheStrongestLinksAndAnUnrelatedFault() {
-    assertThat(FairOrder.selectItems(strongestFirst, 4, topology::findLink, topology))
+    assertThat(FairOrder.selectItems(strongestFirst, 4, topology::findLink, _ -> false, topology))
         .containsExactly("r0-s0", "r1-s0", "r2-s0", "r39-s1");
+  }
+
+  @Test
+  void explainedLinksYieldOnlyInTheSecondHalf() {
+    assertThat(
+            FairOrder.selectItems(
+                strongestFirst, 4, topology::findLink, id -> !id.matches("r[57]-s0"), topology))
+        .containsExactly("r0-s0", "r1-s0", "r5-s0", "r7-s0");
   }
 
   @Test
