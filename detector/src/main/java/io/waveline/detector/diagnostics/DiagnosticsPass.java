@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 
 /** The diagnostics of one link partition. No result of a pod depends on another pod. */
 public final class DiagnosticsPass implements LinkPass {
@@ -61,9 +62,12 @@ public final class DiagnosticsPass implements LinkPass {
       DiagnosticsReply reply) {
     LinkSensitivity sensitivity = new LinkSensitivity(view, losses.response(), losses.acks());
     RangeIndex links = pod.links();
-    pod.rotation()
-        .advanceRange(
-            view.getTopology().getLinkCount(), slot -> sensitivity.findStep(links.getLink(slot)));
+    IntUnaryOperator findStep = slot -> sensitivity.findStep(links.getLink(slot));
+    if (losses.hasMeasuredAcks()) {
+      pod.rotation().advanceRange(view.getTopology().getLinkCount(), findStep);
+    } else {
+      pod.rotation().deriveDueSteps(findStep);
+    }
     int stride = DiagnosticsReply.getSampleStride(view.context());
     for (int slot = 0; slot < links.getLinkCount(); slot++) {
       int link = links.getLink(slot);

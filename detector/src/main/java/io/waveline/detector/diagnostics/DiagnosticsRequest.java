@@ -25,8 +25,12 @@ import org.jspecify.annotations.Nullable;
 record DiagnosticsRequest(
     boolean isWarmingUp, BitSet standbyLinks, Optional<Losses> losses, Optional<Window> window) {
 
-  /** The inputs of {@link LinkSensitivity}. */
-  record Losses(LossResponse response, AckSensitivity acks) {}
+  /**
+   * The inputs of {@link LinkSensitivity}.
+   *
+   * @param hasMeasuredAcks false if the checkpoint lacks {@code acks}. Links then keep their steps
+   */
+  record Losses(LossResponse response, AckSensitivity acks, boolean hasMeasuredAcks) {}
 
   /**
    * The inputs of {@link LinkClassifier} that are equal for all partitions.
@@ -120,6 +124,7 @@ record DiagnosticsRequest(
         present -> {
           present.response.writeTo(writer);
           present.acks.writeTo(writer);
+          writer.writeBoolean(present.hasMeasuredAcks);
         });
     writer.writeBoolean(window.isPresent());
     window.ifPresent(present -> present.writeTo(writer, links));
@@ -132,7 +137,11 @@ record DiagnosticsRequest(
         reader.readBoolean(),
         RangeIndex.readLinks(reader),
         reader.readBoolean()
-            ? Optional.of(new Losses(new LossResponse(reader), AckSensitivity.readFrom(reader)))
+            ? Optional.of(
+                new Losses(
+                    new LossResponse(reader),
+                    AckSensitivity.readFrom(reader),
+                    reader.readBoolean()))
             : Optional.empty(),
         reader.readBoolean() ? Optional.of(Window.readFrom(reader)) : Optional.empty());
   }

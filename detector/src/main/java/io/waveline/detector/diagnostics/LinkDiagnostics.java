@@ -38,6 +38,9 @@ public final class LinkDiagnostics {
   private BitSet standbyLinks = new BitSet();
   private AckSensitivity acks = AckSensitivity.NONE;
 
+  /** False after a checkpoint without partitions, which has no {@link #SECTION}. */
+  private boolean hasMeasuredAcks;
+
   public LinkDiagnostics(Checkpoint previous, WindowContext context) {
     previous.readSection(SECTION, reader -> reader).ifPresent(this::readState);
     if (context.hasNewTopology()) {
@@ -49,6 +52,7 @@ public final class LinkDiagnostics {
   private void readState(BinaryReader reader) {
     standbyLinks = RangeIndex.readLinks(reader);
     acks = AckSensitivity.readFrom(reader);
+    hasMeasuredAcks = true;
   }
 
   public void writeTo(Checkpoint checkpoint) {
@@ -88,7 +92,7 @@ public final class LinkDiagnostics {
                 ? Optional.empty()
                 : Optional.of(
                     new DiagnosticsRequest.Losses(
-                        new LossResponse(observation.peers(), thresholds), acks)),
+                        new LossResponse(observation.peers(), thresholds), acks, hasMeasuredAcks)),
             observation.coverage().isComplete() && observation.getTopology().getHostCount() > 0
                 ? Optional.of(
                     describeWindow(observation, statistics, watchlist, distrustedSwitches))

@@ -55,6 +55,10 @@ final class LinkRotation {
     return getStep(slot) <= DetectableLosses.MAX_MONITORED_STEP;
   }
 
+  void copyLink(LinkRotation source, int sourceSlot, int targetSlot) {
+    entries[targetSlot] = source.entries[sourceSlot];
+  }
+
   /** Makes the next range due, and gives each due slot the step from {@code findStep}. */
   void advanceRange(int fabricLinkCount, IntUnaryOperator findStep) {
     long fabricRangeLength =
@@ -64,6 +68,10 @@ final class LinkRotation {
     int endSlot = (int) Math.min(entries.length, nextSlot + rangeLength);
     Arrays.fill(entries, nextSlot, endSlot, (byte) 0);
     nextSlot = endSlot == entries.length ? 0 : endSlot;
+    deriveDueSteps(findStep);
+  }
+
+  void deriveDueSteps(IntUnaryOperator findStep) {
     for (int slot = 0; slot < entries.length; slot++) {
       if (getStep(slot) < 0) {
         entries[slot] = (byte) (1 + findStep.applyAsInt(slot));

@@ -18,8 +18,6 @@ public record PodDiagnostics(
     RangeIndex links, StoppedLinks stopped, IdleCables idleCables, LinkRotation rotation) {
   private static final Section STOPPED = new Section("stopped_links", 3);
   private static final Section IDLE_CABLES = new Section("idle_cables", 1);
-
-  /** It is derived from the baselines, so all links are simply due after a split. */
   private static final Section ROTATION = new Section("link_rotation", 1);
 
   static PodDiagnostics readFrom(Checkpoint checkpoint, RangeIndex links) {
@@ -94,6 +92,7 @@ public record PodDiagnostics(
               stopped.copyLink(source.stopped, source.links.getSlot(link), links.getSlot(link));
               idleCables.copyLink(
                   source.idleCables, source.links.getSlot(link), links.getSlot(link));
+              rotation.copyLink(source.rotation, source.links.getSlot(link), links.getSlot(link));
             });
   }
 }
