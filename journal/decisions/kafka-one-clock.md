@@ -16,6 +16,10 @@ connector's own clock advances nothing. A live topic without `LogAppendTime` is 
 
 A broker that is behind by over `allowed_clock_offset_ms` has the inputs of uniformly fast inlets. Its records are refused, its offsets are not committed, and `/readyz` names it after 30 s.
 
+**Late records and idleness.** At first, a partition with only late records became idle after 3 s, so that a slow clock delays nothing. An inlet's queue that took longer
+to write then lost the records of its slower partition, at 2, 4 and 10 times the input rate. A late record now keeps its partition active if the lag has fallen by a second.
+A constant offset never does that, and a queue does it at most once for each of its seconds.
+
 **The state topic** had the brokers' default of one replica, and was written on the polling thread. It now has the flow topic's replicas, and is written on
 another thread. With two real brokers, and a state topic of one replica whose broker stopped, the latest window was 8 s old after 30 s. The connector was then
 killed and restarted, resumed from the committed offsets, and all windows had their 22 to 25 records. `/readyz` named the failure throughout.

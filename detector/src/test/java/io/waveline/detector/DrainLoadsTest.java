@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.LinkExplanation;
 import io.waveline.window.verdict.Verdict;
@@ -116,6 +117,33 @@ class DrainLoadsTest {
     assertThat(raiseAlarmWithoutLongFlows().safeToDrain())
         .as("advice before the first burst")
         .isFalse();
+  }
+
+  @Test
+  void callsNoDrainSafeBeforeTheFirstBurstOfTheLongestSupportedPeriod() {
+    assertUnsafeInEveryWindow(18);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "feeds-2", message = "advice of window 18")
+  void callsNoDrainSafeBeforeTheFirstBurstOfAPeriodOf110Seconds() {
+    assertUnsafeInEveryWindow(22);
+  }
+
+  private void assertUnsafeInEveryWindow(int periodWindowCount) {
+    addTraffic(
+        2,
+        "10.0.2.1",
+        "10.0.4.1",
+        window -> (window + 1) % periodWindowCount == 0 ? periodWindowCount * 108 : 0);
+    fabric.runWindows(12, TestFabric.HEALTHY).runWindows(2, TestFabric.slowLink(UPLINK));
+
+    while (fabric.verdicts.size() <= periodWindowCount) {
+      fabric.runWindows(1, TestFabric.slowLink(UPLINK));
+      assertThat(getLatestAdvice().safeToDrain())
+          .as("advice of window %d", fabric.verdicts.size())
+          .isFalse();
+    }
   }
 
   /** The alarm is raised before the 18th window. Without a slice, the wait is 90 s. */

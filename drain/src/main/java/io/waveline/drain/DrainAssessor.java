@@ -200,8 +200,12 @@ public final class DrainAssessor {
         : advice;
   }
 
+  /** The other cables of a multihomed host lead to other exporters. */
   private Optional<Advice> findAwaitedExport(int link) {
-    return routing.isRoutedEitherWay(link) && loads.measurements.isAwaitingExport(link)
+    return routing.isRoutedEitherWay(link)
+            && IntStream.concat(
+                    IntStream.of(link), Arrays.stream(topology.listRedundantLinks(link)))
+                .anyMatch(loads.measurements::isAwaitingExport)
         ? Optional.of(
             new Advice(
                 Advice.Result.AWAITING_EXPORT,

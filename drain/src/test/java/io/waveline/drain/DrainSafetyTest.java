@@ -477,6 +477,31 @@ class DrainSafetyTest {
     assertThat(assessor.assessDrain(topology.findLink("r0-s0-2")).isSafe()).isEqualTo(isSafe);
   }
 
+  /** Rack r1 is new, so its exporter may still hold the host's long flows over that rack. */
+  @ParameterizedTest
+  @CsvSource({"'', SAFE", "dual-r0, AWAITING_EXPORT", "dual-r1, AWAITING_EXPORT"})
+  void awaitsTheExportOfEitherRackOfADualHomedHost(String awaitedLink, Advice.Result expected) {
+    Topology topology =
+        buildLeafSpine(4)
+            .addDevice(Device.ofHost("dual", "", IpAddress.parse("10.0.9.1")))
+            .addLink(new Link("dual-r0", "dual", 1, "r0", 101, 25))
+            .addLink(new Link("dual-r1", "dual", 2, "r1", 101, 25))
+            .build();
+    TestLoads loads =
+        new TestLoads(
+            topology,
+            _ -> 0.1,
+            _ -> 0.1,
+            _ -> false,
+            _ -> true,
+            link -> topology.getLinkId(link).equals(awaitedLink));
+
+    Advice advice =
+        assessDrain(createRouting(topology), topology.findLink("dual-r0"), _ -> false, loads);
+
+    assertThat(advice.result()).as(advice.reason()).isEqualTo(expected);
+  }
+
   private static Topology buildBundlesOfThree() {
     TopologyBuilder builder = buildLeafSpine(0);
     for (int spine = 0; spine < 3; spine++) {

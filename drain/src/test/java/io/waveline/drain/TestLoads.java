@@ -10,8 +10,18 @@ record TestLoads(
     IntToDoubleFunction latest,
     IntToDoubleFunction baseline,
     IntPredicate congestedLinks,
-    IntPredicate knownLinks)
+    IntPredicate knownLinks,
+    IntPredicate awaitedLinks)
     implements FabricLoads {
+
+  TestLoads(
+      Topology topology,
+      IntToDoubleFunction latest,
+      IntToDoubleFunction baseline,
+      IntPredicate congestedLinks,
+      IntPredicate knownLinks) {
+    this(topology, latest, baseline, congestedLinks, knownLinks, _ -> false);
+  }
 
   @Override
   public double getSpeedGbps(int link) {
@@ -40,6 +50,6 @@ record TestLoads(
 
   @Override
   public boolean isAwaitingExport(int link) {
-    return false;
+    return awaitedLinks.test(link);
   }
 }

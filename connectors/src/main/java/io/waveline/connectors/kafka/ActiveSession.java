@@ -83,9 +83,9 @@ final class ActiveSession {
   }
 
   void processRecords(Iterable<ConsumerRecord<byte[], byte[]>> records) {
-    long maxTimeUs = 1000 * (System.currentTimeMillis() + settings.allowedClockOffsetMs());
+    long nowUs = 1000 * System.currentTimeMillis();
     for (ConsumerRecord<byte[], byte[]> record : records) {
-      addRecord(record, maxTimeUs);
+      addRecord(record, nowUs);
     }
     boolean isProbeDue = getMonotonicMs() >= nextProbeMs;
     if (isProbeDue) {
@@ -204,40 +204,48 @@ final class ActiveSession {
     }
   }
 
-  private void addRecord(ConsumerRecord<byte[], byte[]> record, long maxTimeUs) {
-    Datagram datagram = decodeRecord(record, maxTimeUs);
+  private void addRecord(ConsumerRecord<byte[], byte[]> record, long nowUs) {
+    Datagram datagram = decodeRecord(record);
     if (datagram == null) {
       merger.skipRecord(record.partition(), record.offset());
       return;
     }
     boolean hasAppendTime = record.timestampType() == TimestampType.LOG_APPEND_TIME;
+    // A recorded topic has one producer, which writes in the order of capture.
+    long appendUs = hasAppendTime ? 1000 * record.timestamp() : datagram.captureTimeUs;
+    if (datagram.captureTimeUs > nowUs + 1000 * settings.allowedClockOffsetMs()) {
+      if (hasAppendTime) {
+        // This machine's clock may be the wrong one, so the merger holds the offset and reports it.
+        var _ =
+            merger.addRecord(
+                record.partition(), record.offset(), datagram, Math.min(appendUs, nowUs));
+      } else {
+        merger.skipRecord(record.partition(), record.offset());
+      }
+      refuseRecord(
+          record,
+          Refusal.Reason.CLOCK_OFFSET,
+          "its time_received is ahead of this machine's clock");
+      return;
+    }
     if (head.recordTimes(record.timestamp(), datagram.captureTimeUs / 1000) && !hasAppendTime) {
       timestamps.requireAppendTimes(head.getRecentMs(), getMonotonicMs());
     }
-    // A recorded topic has one producer, which writes in the order of capture.
-    long appendUs = hasAppendTime ? 1000 * record.timestamp() : datagram.captureTimeUs;
     if (!merger.addRecord(record.partition(), record.offset(), datagram, appendUs)) {
       refuseRecord(
           record, Refusal.Reason.CLOCK_OFFSET, "its time_received is ahead of its append time");
     }
   }
 
-  private @Nullable Datagram decodeRecord(ConsumerRecord<byte[], byte[]> record, long maxTimeUs) {
+  private @Nullable Datagram decodeRecord(ConsumerRecord<byte[], byte[]> record) {
     try {
-      Datagram datagram =
-          RawFlows.decodeDatagram(Objects.requireNonNullElseGet(record.value(), () -> new byte[0]));
-      if (datagram.captureTimeUs <= maxTimeUs) {
-        return datagram;
-      }
-      refuseRecord(
-          record,
-          Refusal.Reason.CLOCK_OFFSET,
-          "its time_received is ahead of this machine's clock");
+      return RawFlows.decodeDatagram(
+          Objects.requireNonNullElseGet(record.value(), () -> new byte[0]));
     } catch (IOException failure) {
       refuseRecord(
           record, Refusal.Reason.MALFORMED, "it is no RawFlow message: " + failure.getMessage());
+      return null;
     }
-    return null;
   }
 
   private void refuseRecord(ConsumerRecord<?, ?> record, Refusal.Reason reason, String detail) {

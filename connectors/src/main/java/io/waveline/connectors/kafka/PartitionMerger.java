@@ -25,6 +25,9 @@ final class PartitionMerger {
   /** The append time for which a partition may have only contradicting records without a report. */
   static final long MAX_CONTRADICTION_US = 30_000_000;
 
+  /** A capture time is rounded down to a second. */
+  private static final long CAPTURE_PRECISION_US = 1_000_000;
+
   private static final long NO_TIME = Long.MIN_VALUE;
   private static final long NO_OFFSET = Long.MAX_VALUE;
 
@@ -52,6 +55,10 @@ final class PartitionMerger {
     long contradictedSinceUs = NO_TIME;
 
     long firstRefusedOffset = NO_OFFSET;
+
+    /** Since that record: the append time less the capture time at the last catch-up. */
+    long lagUs = NO_TIME;
+
     long latestAppendUs;
     long latestCaptureUs;
 
@@ -66,6 +73,21 @@ final class PartitionMerger {
     void clearIdleness() {
       emptySinceMs = Long.MAX_VALUE;
       isIdle = false;
+    }
+
+    void markActive() {
+      clearIdleness();
+      hasNewRecords = true;
+    }
+
+    /** The lag of an inlet that writes its queue falls. That of a slow clock does not. */
+    void recordLag(long newLagUs) {
+      if (lagUs == NO_TIME) {
+        lagUs = newLagUs;
+      } else if (newLagUs <= lagUs - CAPTURE_PRECISION_US) {
+        lagUs = newLagUs;
+        markActive();
+      }
     }
   }
 
@@ -114,16 +136,19 @@ final class PartitionMerger {
       partitions.values().forEach(Partition::clearIdleness);
     }
     boolean isAhead = captureUs > appendUs + maxOffsetUs;
-    // A capture time is rounded down to a second.
-    if (isAhead || captureUs < appendUs - 1000 * (maxDelayMs + 1000)) {
+    boolean isBehind = captureUs < appendUs - 1000 * maxDelayMs - CAPTURE_PRECISION_US;
+    if (isBehind) {
+      partition.recordLag(appendUs - captureUs);
+    }
+    if (isAhead || isBehind) {
       if (partition.contradictedSinceUs == NO_TIME) {
         partition.contradictedSinceUs = appendUs;
       }
     } else {
       partition.contradictedSinceUs = NO_TIME;
       partition.firstRefusedOffset = NO_OFFSET;
-      partition.clearIdleness();
-      partition.hasNewRecords = true;
+      partition.lagUs = NO_TIME;
+      partition.markActive();
     }
     if (isAhead) {
       partition.firstRefusedOffset = Math.min(partition.firstRefusedOffset, offset);
@@ -152,7 +177,9 @@ final class PartitionMerger {
     this.historyId = historyId;
   }
 
-  /** Returns the partitions without a punctual record since the previous call. */
+  /**
+   * Returns the partitions that have had no punctual record and no catch-up since the last call.
+   */
   List<Integer> takeSilentPartitions() {
     List<Integer> silent =
         partitions.keySet().stream().filter(index -> !getPartition(index).hasNewRecords).toList();
@@ -202,11 +229,15 @@ final class PartitionMerger {
     return releasedUs;
   }
 
-  /** The slowest partition is never paused. It buffers only datagrams with a permitted offset. */
+  /**
+   * The slowest partition is paused only until its datagrams are released. Beyond those, it buffers
+   * only datagrams with a permitted offset.
+   */
   boolean isPaused(int partitionIndex) {
     Partition partition = getPartition(partitionIndex);
     return partition.bufferedBytes > maxPartitionBytes
-        && partition.getProgressUs() > getProgressUs();
+        && (partition.getProgressUs() > getProgressUs()
+            || partition.getHeadTimeUs() <= getProgressUs());
   }
 
   boolean isIdle() {
@@ -238,7 +269,7 @@ final class PartitionMerger {
           && partition.latestAppendUs - partition.contradictedSinceUs >= MAX_CONTRADICTION_US) {
         long offsetS = (partition.latestCaptureUs - partition.latestAppendUs) / 1_000_000;
         return Optional.of(
-            "time_received in partition %d is %d s %s the append time; check the clocks of its broker and of the inlets"
+            "time_received in partition %d is %d s %s the append time or this machine's clock; check the clocks of its broker, the inlets and the connector"
                 .formatted(entry.getKey(), Math.abs(offsetS), offsetS > 0 ? "ahead of" : "behind"));
       }
     }

@@ -170,6 +170,65 @@ class PartitionMergerTest {
     assertThat(times).hasSize(60).isSorted();
   }
 
+  /**
+   * The inlet writes the queue of 60 s at {@code speedFactor} times its input rate, and its writes
+   * to the second partition are 10 s of capture time behind. Every probe finds both at their end.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 10})
+  void sortsAQueueThatTakesLongerToWriteThanTheIdleTimeout(int speedFactor) {
+    List<Long> times = new ArrayList<>();
+    for (int elapsedMs = 0; elapsedMs * (speedFactor - 1) < 60_000; elapsedMs += 250) {
+      for (int partition = 0; partition < 2; partition++) {
+        int captureS = 100 - 10 * partition + speedFactor * elapsedMs / 1000;
+        assertThat(
+                merger.addRecord(
+                    partition,
+                    20 + elapsedMs,
+                    createDatagram(captureS, 0),
+                    160_000_000 + 1000L * elapsedMs))
+            .isTrue();
+      }
+      probePartitions(elapsedMs);
+      times.addAll(releaseTimes());
+    }
+
+    assertThat(times).isNotEmpty().isSorted();
+  }
+
+  /** The slow clock is 60 s behind, and capture times are rounded down to a second. */
+  @Test
+  void waitsOnlyOnceForASlowClockThatAdvances() {
+    for (int elapsedMs = 750; elapsedMs < 20_000; elapsedMs += 250) {
+      long appendUs = 160_000_000 + 1000L * elapsedMs;
+      int appendS = (int) (appendUs / 1_000_000);
+      assertThat(merger.addRecord(0, 20 + elapsedMs, createDatagram(appendS, 0), appendUs))
+          .isTrue();
+      assertThat(merger.addRecord(1, 20 + elapsedMs, createDatagram(appendS - 60, 0), appendUs))
+          .isTrue();
+      probePartitions(elapsedMs);
+      releaseTimes();
+
+      if (elapsedMs >= 4_000) {
+        assertThat(merger.getReleasedUs()).isEqualTo(1_000_000L * appendS);
+      }
+    }
+  }
+
+  /** Nothing is released until the cluster has listed its exporters. */
+  @Test
+  void pausesTheSlowestPartitionWhileNothingIsReleased() {
+    PartitionMerger backlog = new PartitionMerger(Map.of(0, 0L), 0, SETTINGS, 1_000);
+    for (int second = 0; second < 1_000 && !backlog.isPaused(0); second++) {
+      assertThat(backlog.addRecord(0, second, createDatagram(second, 1), 1_000_000L * second))
+          .isTrue();
+    }
+    assertThat(backlog.isPaused(0)).isTrue();
+
+    backlog.releaseDatagrams(_ -> {});
+    assertThat(backlog.isPaused(0)).isFalse();
+  }
+
   @Test
   void doesNotWaitForAPartitionWhoseOnlyInletHasASlowClock() {
     addRecord(0, 10, 700_000_000);
@@ -367,6 +426,12 @@ class PartitionMergerTest {
           .as("lost datagrams with seed %d", seed)
           .isZero();
     }
+  }
+
+  /** Does what {@link PartitionProber} does if both partitions are read to their end. */
+  private void probePartitions(long nowMs) {
+    List.of(0, 1).forEach(partition -> merger.setReadUntilUs(partition, merger.getLatestTimeUs()));
+    merger.takeSilentPartitions().forEach(partition -> merger.recordProbe(partition, true, nowMs));
   }
 
   private static long getAppendUs(int index) {
