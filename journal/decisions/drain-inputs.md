@@ -21,7 +21,7 @@ an upgrade, the mark for links added during a fault, and the state "impaired in 
 | | The measured timeout, or else the longest supported, 90 s. The request stays pending | Built. All 21 reproductions of earlier drain bugs pass; several request a grant after 30 to 45 s, and repeat on 503 |
 
 The test of feeds-2 has a period of 110 s, and checks the advice of an alarm at 75 s. From 90 to 110 s that rack is still called
-safe. A wait of 120 s would end after some of those reproductions give up, at about 105 s. The manual states the limit.
+safe. A wait of 120 s would end after some of those reproductions give up, at about 105 s. It remains a known issue.
 
 ## What the first versions got wrong
 

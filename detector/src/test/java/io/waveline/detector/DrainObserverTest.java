@@ -2,6 +2,7 @@ package io.waveline.detector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.step.InProcessStep;
 import io.waveline.drain.state.Drain;
 import io.waveline.drain.state.Drain.Result;
@@ -34,7 +35,7 @@ final class DrainObserverTest {
   private static final String LINK = TestFabric.getUplinkId(1, 2);
 
   /** What states the service of a cable whose records cannot show it. */
-  private enum Source {
+  enum Source {
     PORT_STATUS,
     HOLDER
   }
@@ -370,6 +371,24 @@ final class DrainObserverTest {
     fabric.runWindows(8, RedundantFabric.blockLink("h7-1 up"));
 
     assertThat(drain.getState()).as("state of a cable in service").isEqualTo(State.GRANTED);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "failover-drain", message = "state after a failover")
+  void takesNoFailoverForADrain() {
+    RedundantFabric fabric = new RedundantFabric(2);
+    fabric.workerCount = 2;
+    fabric.streamedWindows.stepListener = this::advanceDrains;
+    fabric.runWindows(HEALTHY_WINDOW_COUNT, RedundantFabric.HEALTHY);
+    DrainProgress drain = requestDrain(fabric.createTopology(), "h7-1");
+    fabric.runWindows(4, RedundantFabric.HEALTHY);
+    assertThat(drain.getState()).isEqualTo(State.GRANTED);
+
+    // The host stops sending on the cable, which still delivers flows to it.
+    fabric.downLinks.add("h7-1");
+    fabric.runWindows(8, RedundantFabric.HEALTHY);
+
+    assertThat(drain.getState()).as("state after a failover").isEqualTo(State.GRANTED);
   }
 
   @Test

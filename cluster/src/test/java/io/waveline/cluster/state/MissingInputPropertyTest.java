@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.cluster.state.RandomFabric.Cable;
 import io.waveline.cluster.state.RandomFabric.Loads;
 import io.waveline.cluster.state.RandomFabric.Node;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.flow.FlowRecord;
 import java.util.EnumSet;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +100,27 @@ final class MissingInputPropertyTest {
             softly.assertThat(gainedGrants).as("seed %d without %s", seed, removal).isEmpty();
           }
         });
+  }
+
+  @Test
+  @ExpectedFailure(bug = "relearned-load", message = "seed 84019 without HISTORY")
+  void losingTheHistoryDuringABlackholeGainsNoGrant() {
+    assertNoGainedGrant(84_019, Removal.HISTORY);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "outside-host", message = "seed 84026 without HOST_ADDRESSES")
+  void movingAHostToAnOutsideAddressGainsNoGrant() {
+    assertNoGainedGrant(84_026, Removal.HOST_ADDRESSES);
+  }
+
+  private static void assertNoGainedGrant(int seed, Removal removal) {
+    Set<String> expectedCables = listGrants(seed, Removal.NOTHING).keySet();
+    GRANT_COUNT.addAndGet(expectedCables.size());
+
+    assertThat(listGrants(seed, removal).keySet())
+        .as("seed %d without %s", seed, removal)
+        .isSubsetOf(expectedCables);
   }
 
   /** Returns the reason for each cable that some window after the removal would grant. */
