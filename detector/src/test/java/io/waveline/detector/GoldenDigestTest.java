@@ -9,6 +9,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.window.AnalysisSettings;
+import io.waveline.window.verdict.Verdict;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,11 @@ class GoldenDigestTest {
           Map.entry(12, "20ceb94dde517e572ba89695622dbac5"),
           Map.entry(13, "98667a9b58884f525e091acccea0a53b"),
           Map.entry(14, "f3bb4e1596c2eabdcf93dc3948ba25d2"),
-          Map.entry(15, "245e749b87034950f31295d5be6d6c8d"));
+          Map.entry(15, "245e749b87034950f31295d5be6d6c8d"),
+          Map.entry(16, "964135b9d504d3f316350b9607849291"));
+
+  /** Of the verdicts without their digests, which a change of only the checkpoints keeps. */
+  private static final String VERDICT_HASH = "1739a7c78a711110508903cbaad7d729";
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
@@ -38,18 +43,32 @@ class GoldenDigestTest {
   @Test
   void verdictsChangeOnlyWithTheAnalysisVersion() {
     BinaryWriter verdicts = new BinaryWriter();
+    BinaryWriter contents = new BinaryWriter();
     for (EcmpHash hash : List.of(EcmpHash.MURMUR3, EcmpHash.OPAQUE)) {
       TestFabric fabric = runEvents(hash);
       assertThat(fabric.listAlarmChanges()).contains(UPLINK + " raised");
       fabric.verdicts.forEach(verdict -> verdicts.writeString(verdict.window().digest()));
+      fabric.verdicts.forEach(verdict -> contents.writeBytes(removeDigest(verdict).encode()));
     }
     String digest = ContentHash.of(verdicts.toByteArray()).toString();
 
+    assertThat(ContentHash.of(contents.toByteArray()).toString())
+        .as("hash of the verdicts without digests; that of their digests is %s", digest)
+        .isEqualTo(VERDICT_HASH);
     assertThat(digest)
         .withFailMessage(
             "Verdicts or checkpoints have changed. Raise ANALYSIS_VERSION if version %d is released, and enter digest %s for it.",
             AnalysisSettings.ANALYSIS_VERSION, digest)
         .isEqualTo(DIGEST_BY_VERSION.get(AnalysisSettings.ANALYSIS_VERSION));
+  }
+
+  private static Verdict removeDigest(Verdict verdict) {
+    return new Verdict(
+        verdict.window().withDigest(""),
+        verdict.alarmChanges(),
+        verdict.advisoryChanges(),
+        verdict.details(),
+        verdict.exporters());
   }
 
   /** An incast, a slow service, a slow uplink that is drained, and a blackhole that recovers. */

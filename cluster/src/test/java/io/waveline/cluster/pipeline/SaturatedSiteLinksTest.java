@@ -115,7 +115,7 @@ class SaturatedSiteLinksTest {
   @Test
   @ExpectedFailure(bug = "known-32", message = "unpublished windows")
   void publishesEveryLargeBacklogOverLinksThatDropThreeTenthsOfThePackets() {
-    for (int seed : new int[] {1, 8, 10, 13}) {
+    for (int seed = 1; seed <= 32; seed++) {
       Result result = runOutage(seed, 0.3, HIGH_COPY_COUNT, /* isLive= */ false);
 
       assertBacklogIsPublished(result);
