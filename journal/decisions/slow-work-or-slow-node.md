@@ -58,11 +58,12 @@ so the old exclusion ended the wait there. With a hot rack it would not.
 On real processes, three analyzers shared four cores of a busy machine at 400,000 records/s, and the localizer ran for 20 ms of every 100 ms. In one run each,
 e9d04f72 moved the role after 27 s, by a rebalancing, and its longest delay was 20.6 s. Now the comparisons ended the role after 30 s, and the longest delay was 15.6 s.
 
+In two such runs the excluded analyzer had no role again after two to three minutes: `NodeSpeeds` kept the speed that it had measured during the throttling, and measures only owners.
+It now discards the speed of a node without a role, and the role returned after 71 s in one run.
+
 ## What remains
 
 - Waits for storage and for the checkpoint's fetch still end by a timeout that grows by 10 s for each attempt. Storage counts only once all owners have stored their
   indexes, so it is partly a comparison.
 - The probe fits in the cache. It misses a machine that is slow only through swapping or a small heap, unless the collector's pauses slow it too.
-- In that run, the excluded analyzer had no role again three minutes later. `NodeSpeeds` probably keeps the speed that it measured during the throttling, since
-  it measures only owners, and a rebalancing then sees too little gain in that analyzer.
 - `NodeSpeeds`, `CostMeter` and `LoadTracker` weigh owners for the placement, and exclude nobody. They and `ComputeMonitor` are still separate estimators.

@@ -87,7 +87,8 @@ final class NodeSpeeds {
                 workTimesUs[owner] / member.coreCount()));
       }
     }
-    speeds.keySet().retainAll(new HashSet<>(assignment.nodes()));
+    // A node without a role is not measured, so a low speed would keep it from ever getting one.
+    speeds.keySet().retainAll(new HashSet<>(assignment.listParticipants()));
     hasBusyOwner = measurements.stream().anyMatch(owner -> owner.workUs >= BUSY_WORK_US);
     if (!measurements.isEmpty()) {
       totalWorkUs = Arrays.stream(workTimesUs).sum();

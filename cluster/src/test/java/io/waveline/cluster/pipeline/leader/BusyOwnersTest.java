@@ -53,6 +53,26 @@ class BusyOwnersTest {
   }
 
   @Test
+  void discardsTheSpeedOfANodeWithoutARole() {
+    Assignment.Node slow = ASSIGNMENT.nodes().getLast();
+    recordWork(new double[] {1, 1, 1, 1, 2}, 3.5e6, 4);
+    assertThat(speeds.getSpeed(slow)).isLessThan(0.8);
+
+    Assignment withoutSlow =
+        new Assignment(
+            2,
+            ASSIGNMENT.topologyHash(),
+            ASSIGNMENT.nodes(),
+            0,
+            ASSIGNMENT.shards().subList(0, OWNER_COUNT - 1),
+            List.of(),
+            StepFailures.NONE);
+    speeds.recordLoads(withoutSlow, List.of(), MEMBERS, /* isRestarting= */ false);
+
+    assertThat(speeds.getSpeed(slow)).isEqualTo(1);
+  }
+
+  @Test
   void zoneKeepsItsSurplusOfRecordsOnlyWhileItsOwnersHaveRoom() {
     Locality locality =
         new Locality(List.of("east", "west"), List.of(-1, -1), List.of("east", "west"));
