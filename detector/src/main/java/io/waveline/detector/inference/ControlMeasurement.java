@@ -51,24 +51,30 @@ record ControlMeasurement(Candidate candidate, Watchlist watchlist, Observation 
             ? describeVote(SlowTiers.countVotes(candidate, end, true, topology))
             : countMeasuredPeers(end),
         describeVote(SlowTiers.countVotes(candidate, end, false, topology)),
-        listPeers(end).stream()
-            .anyMatch(
-                peer -> watchlist.containsLink(peer) && watchlist.getCandidate(peer).isCause()),
+        listPeers(end).stream().anyMatch(this::isCountedCause),
         candidate.getLocation().cables.hasHealthySiblingAt(device, topology),
         end == 0 ? candidate.getEpisode().getForwardingEvidence() : 0);
   }
 
   /** Counts the peers on which the switches' own counts show a fault too. */
   private ControlGroup countMeasuredPeers(int end) {
-    List<Integer> peers = listPeers(end);
+    List<Integer> peers = listPeers(end).stream().filter(peer -> !hasOwnFault(peer)).toList();
     return new ControlGroup(
         peers.size(), (int) peers.stream().filter(this::hasMeasuredFault).count(), 0, false);
   }
 
-  /**
-   * Returns the other links without a fault of their own from the switch at {@code end} to the same
-   * tier.
-   */
+  /** The slow flows of a faulty peer count on other links until a window's query masks them. */
+  private boolean isCountedCause(int peer) {
+    return watchlist.containsLink(peer)
+        && watchlist.getCandidate(peer).isCause()
+        && !(hasOwnFault(peer) && observation.maskedLinks().get(peer));
+  }
+
+  private boolean hasOwnFault(int peer) {
+    return watchlist.containsLink(peer) && watchlist.getCandidate(peer).hasOwnFault();
+  }
+
+  /** Returns the other links from the switch at {@code end} to the same tier. */
   private List<Integer> listPeers(int end) {
     Topology topology = observation.getTopology();
     int link = candidate.getLink();
@@ -78,11 +84,7 @@ record ControlMeasurement(Candidate candidate, Watchlist watchlist, Observation 
         .limit(MAX_PORT_COUNT)
         .filter(egressLink -> topology.getTier(topology.getTargetDevice(egressLink)) == tier)
         .mapToObj(egressLink -> egressLink >> 1)
-        .filter(
-            peer ->
-                peer != link
-                    && !(watchlist.containsLink(peer)
-                        && watchlist.getCandidate(peer).hasOwnFault()))
+        .filter(peer -> peer != link)
         .toList();
   }
 

@@ -25,6 +25,9 @@ final class Persistence {
   /** Evidence after a longer time without any is that of another event. */
   private static final long MAX_GAP_MS = 45_000;
 
+  /** A restart can impair a link twice. An impairment that returns a second time is lasting. */
+  private static final int MIN_EVENT_COUNT = 3;
+
   /** In nats a second. Evidence that accrues more slowly does not join two events into one. */
   private static final double MIN_EVIDENCE_RATE = 0.2;
 
@@ -32,12 +35,21 @@ final class Persistence {
 
   /** Returns the span of {@code previous}, extended or replaced by that of {@code evidence}. */
   static PolicyState extendSpan(PolicyState previous, FaultEvidence evidence) {
-    PolicyState span = findSpan(evidence);
+    if (evidence.source() != Source.FLOW_DURATIONS) {
+      return mergeSpan(previous, findMeasuredSpan(evidence));
+    }
+    // The sample can still hold an earlier event, whose evidence can exceed that of the latest.
+    PolicyState state =
+        mergeSpan(previous, findSpanAfter(evidence.timeline(), previous.firstMs() - MAX_GAP_MS));
+    return mergeSpan(state, findSpanAfter(evidence.timeline(), state.latestMs() + MAX_GAP_MS));
+  }
+
+  private static PolicyState mergeSpan(PolicyState previous, PolicyState span) {
     if (span.equals(PolicyState.INITIAL)) {
       return previous;
     }
     return span.firstMs() - previous.latestMs() > MAX_GAP_MS
-        ? previous.withSpan(span.firstMs(), span.latestMs())
+        ? previous.addEvent(span.firstMs(), span.latestMs())
         : previous.withSpan(
             Math.min(previous.firstMs(), span.firstMs()),
             Math.max(previous.latestMs(), span.latestMs()));
@@ -49,24 +61,30 @@ final class Persistence {
     }
     long spanMs = Math.max(0, span.latestMs() - Math.max(span.firstMs(), span.sharedUntilMs()));
     long minSpanMs = evidence.hasBlockingSymptom() ? MIN_BLOCKING_SPAN_MS : MIN_SPAN_MS;
-    if (spanMs < minSpanMs) {
+    if (spanMs < minSpanMs && span.eventCount() < MIN_EVENT_COUNT) {
       return Outcome.fail(
           "new flows have shown it for %d of %d s".formatted(spanMs / 1000, minSpanMs / 1000));
     }
     return evidence.windowEndMs() - span.latestMs() > MAX_GAP_MS + evidence.load().sliceLatencyMs()
         ? Outcome.fail("new flows no longer show it")
-        : Outcome.pass("new flows show it again after %d s".formatted(spanMs / 1000));
+        : Outcome.pass(
+            spanMs < minSpanMs
+                ? "new flows show it in %d separate events".formatted(span.eventCount())
+                : "new flows show it again after %d s".formatted(spanMs / 1000));
   }
 
-  private static PolicyState findSpan(FaultEvidence evidence) {
-    if (evidence.source() != Source.FLOW_DURATIONS) {
+  private static PolicyState findMeasuredSpan(FaultEvidence evidence) {
       return new PolicyState(
           evidence.hasBlockingSymptom() || evidence.source() == Source.PACKET_DEFICIT
               ? evidence.onsetMs()
               : evidence.windowEndMs() - Windows.LENGTH_MS,
           evidence.windowEndMs());
-    }
-    List<StartInterval> intervals = selectImpairedIntervals(evidence.timeline());
+  }
+
+  private static PolicyState findSpanAfter(List<StartInterval> timeline, long afterMs) {
+    List<StartInterval> intervals =
+        selectImpairedIntervals(
+            timeline.stream().filter(interval -> interval.startMs() > afterMs).toList());
     OptionalInt first = findEvidentIndex(intervals);
     OptionalInt latest = findEvidentIndex(intervals.reversed());
     return first.isPresent() && latest.isPresent()

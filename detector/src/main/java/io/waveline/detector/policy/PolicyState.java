@@ -9,37 +9,46 @@ import io.waveline.common.BinaryWriter;
  *
  * @param firstMs the time by which the earliest flows had shown the fault, or 0
  * @param latestMs the latest time from which on the flows showed it again, or 0
+ * @param eventCount the separate events, that of the span included, that have begun since other links
+ *     last shared the impairment
  * @param sharedUntilMs the end of the latest window in which other links shared the impairment, or
  *     0. Earlier flows do not count toward the span
  * @param isConfined whether the latest win found the impairment confined to the link, which is then
  *     no control of other links
  */
-public record PolicyState(long firstMs, long latestMs, long sharedUntilMs, boolean isConfined) {
+public record PolicyState(long firstMs, long latestMs, int eventCount, long sharedUntilMs, boolean isConfined) {
   public static final PolicyState INITIAL = new PolicyState(0, 0);
 
   private static final int FIRST_VERSION_WITH_SPAN = 13;
 
   public PolicyState(long firstMs, long latestMs) {
-    this(firstMs, latestMs, 0, false);
+    this(firstMs, latestMs, 0, 0, false);
   }
 
   /** Returns the state after a window in which other links shared the impairment. */
   public PolicyState markShared(long windowEndMs) {
-    return new PolicyState(firstMs, latestMs, windowEndMs, isConfined);
+    return new PolicyState(firstMs, latestMs, 0, windowEndMs, isConfined);
   }
 
   PolicyState withSpan(long newFirstMs, long newLatestMs) {
-    return new PolicyState(newFirstMs, newLatestMs, sharedUntilMs, isConfined);
+    return new PolicyState(newFirstMs, newLatestMs, eventCount, sharedUntilMs, isConfined);
+  }
+
+  /** Returns the state whose span is that of a further event. */
+  PolicyState addEvent(long newFirstMs, long newLatestMs) {
+    int newCount = newFirstMs > sharedUntilMs ? eventCount + 1 : 0;
+    return new PolicyState(newFirstMs, newLatestMs, newCount, sharedUntilMs, isConfined);
   }
 
   PolicyState withConfinement(boolean isNowConfined) {
-    return new PolicyState(firstMs, latestMs, sharedUntilMs, isNowConfined);
+    return new PolicyState(firstMs, latestMs, eventCount, sharedUntilMs, isNowConfined);
   }
 
   public void writeTo(BinaryWriter writer) {
     writer
         .writeVarLong(firstMs)
         .writeVarLong(latestMs)
+        .writeVarLong(eventCount)
         .writeVarLong(sharedUntilMs)
         .writeBoolean(isConfined);
   }
@@ -49,7 +58,7 @@ public record PolicyState(long firstMs, long latestMs, long sharedUntilMs, boole
     long firstMs = reader.readVarLong();
     long latestMs = reader.readVarLong();
     if (version >= FIRST_VERSION_WITH_SPAN) {
-      return new PolicyState(firstMs, latestMs, reader.readVarLong(), reader.readBoolean());
+      return new PolicyState(firstMs, latestMs, reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
     }
     // Earlier versions have the times and two counts of wins, which show no fresh flows.
     reader.readVarInt();

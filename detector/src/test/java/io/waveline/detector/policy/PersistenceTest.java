@@ -54,6 +54,27 @@ class PersistenceTest {
         .isEqualTo(Status.FAILED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"20", "200"})
+  void passesTheThirdBriefEventEvenIfItIsTheWeakest(int sampledS) {
+    assertThat(
+            testWindows(
+                false, sampledS, 5, second -> second % 60 < 4 ? 50 - second / 4.0 : 0, 125))
+        .isEqualTo(Status.PASSED);
+  }
+
+  @Test
+  void joinsNoEarlierEventThatALaterFitPrefers() {
+    EvidenceBuilder link = new EvidenceBuilder();
+    link.elapsedMs = 70_000;
+    link.timeline = EvidenceBuilder.createTimeline(70, second -> second % 60 < 4 ? 20 + second : 0);
+    PolicyState state = Persistence.extendSpan(PolicyState.INITIAL, link.build());
+    link.timeline = EvidenceBuilder.createTimeline(70, second -> second % 60 < 4 ? 90 - second : 0);
+    state = Persistence.extendSpan(state, link.build());
+
+    assertThat(Persistence.testSpan(state, link.build()).status()).isEqualTo(Status.FAILED);
+  }
+
   @Test
   void failsAnEventThatEndedAMinuteAgo() {
     assertThat(testWindows(false, 120, 5, second -> second < 40 ? 12 : -1, 100))
