@@ -9,7 +9,9 @@ import io.waveline.common.Windows;
 import io.waveline.drain.state.DrainObservation;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.Maintenance;
+import io.waveline.window.verdict.AdvisoryChange;
 import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.AdvisoryReason;
 import io.waveline.window.verdict.AlarmEvent;
 import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayList;
@@ -53,6 +55,7 @@ public final class ClusterState {
   private static final int MIN_VERSION_WITH_CONFIRMED_ALARMS = 8;
   private static final int MIN_VERSION_WITH_FEED_ASSIGNMENTS = 10;
   private static final int MIN_VERSION_WITH_FORMER_MUTES = 14;
+  private static final int MIN_VERSION_WITH_CONFIRMED_REASON = 16;
 
   /** From this log version on, renames include absent cables, and a mute replaces a former one. */
   static final int MIN_VERSION_WITH_ABSENT_CABLES = 15;
@@ -676,6 +679,15 @@ public final class ClusterState {
   /** Returns whether every member applies the renames of {@link Renames#withAbsentCables}. */
   public boolean supportsAbsentCables() {
     return getLogVersion() >= MIN_VERSION_WITH_ABSENT_CABLES;
+  }
+
+  /** Returns {@code change} with a reason that every member can decode from the log. */
+  public AdvisoryChange adaptAdvisoryChange(AdvisoryChange change) {
+    return change.reason() == AdvisoryReason.CONFIRMED
+            && getLogVersion() < MIN_VERSION_WITH_CONFIRMED_REASON
+        ? AdvisoryChange.supersede(
+            change.links(), change.cause(), AdvisoryReason.RELOCALIZED, change.evidence())
+        : change;
   }
 
   /** Returns the ids by which maintenance, mutes and drains refer to present or absent cables. */

@@ -74,11 +74,11 @@ final class Persistence {
   }
 
   private static PolicyState findMeasuredSpan(FaultEvidence evidence) {
-      return new PolicyState(
-          evidence.hasBlockingSymptom() || evidence.source() == Source.PACKET_DEFICIT
-              ? evidence.onsetMs()
-              : evidence.windowEndMs() - Windows.LENGTH_MS,
-          evidence.windowEndMs());
+    return new PolicyState(
+        evidence.hasBlockingSymptom() || evidence.source() == Source.PACKET_DEFICIT
+            ? evidence.onsetMs()
+            : evidence.windowEndMs() - Windows.LENGTH_MS,
+        evidence.windowEndMs());
   }
 
   private static PolicyState findSpanAfter(List<StartInterval> timeline, long afterMs) {

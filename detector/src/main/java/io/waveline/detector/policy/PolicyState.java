@@ -9,14 +9,15 @@ import io.waveline.common.BinaryWriter;
  *
  * @param firstMs the time by which the earliest flows had shown the fault, or 0
  * @param latestMs the latest time from which on the flows showed it again, or 0
- * @param eventCount the separate events, that of the span included, that have begun since other links
- *     last shared the impairment
+ * @param eventCount the separate events, that of the span included, that have begun since other
+ *     links last shared the impairment
  * @param sharedUntilMs the end of the latest window in which other links shared the impairment, or
  *     0. Earlier flows do not count toward the span
  * @param isConfined whether the latest win found the impairment confined to the link, which is then
  *     no control of other links
  */
-public record PolicyState(long firstMs, long latestMs, int eventCount, long sharedUntilMs, boolean isConfined) {
+public record PolicyState(
+    long firstMs, long latestMs, int eventCount, long sharedUntilMs, boolean isConfined) {
   public static final PolicyState INITIAL = new PolicyState(0, 0);
 
   private static final int FIRST_VERSION_WITH_SPAN = 13;
@@ -58,7 +59,8 @@ public record PolicyState(long firstMs, long latestMs, int eventCount, long shar
     long firstMs = reader.readVarLong();
     long latestMs = reader.readVarLong();
     if (version >= FIRST_VERSION_WITH_SPAN) {
-      return new PolicyState(firstMs, latestMs, reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
+      return new PolicyState(
+          firstMs, latestMs, reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
     }
     // Earlier versions have the times and two counts of wins, which show no fresh flows.
     reader.readVarInt();

@@ -58,8 +58,7 @@ class PersistenceTest {
   @CsvSource({"20", "200"})
   void passesTheThirdBriefEventEvenIfItIsTheWeakest(int sampledS) {
     assertThat(
-            testWindows(
-                false, sampledS, 5, second -> second % 60 < 4 ? 50 - second / 4.0 : 0, 125))
+            testWindows(false, sampledS, 5, second -> second % 60 < 4 ? 50 - second / 4.0 : 0, 125))
         .isEqualTo(Status.PASSED);
   }
 

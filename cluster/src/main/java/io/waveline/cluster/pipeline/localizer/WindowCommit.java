@@ -249,7 +249,9 @@ final class WindowCommit {
             attempt,
             stepOutput.verdict().window(),
             stepOutput.verdict().alarmChanges().stream().map(this::countDrains).toList(),
-            stepOutput.verdict().advisoryChanges(),
+            stepOutput.verdict().advisoryChanges().stream()
+                .map(services.stateLog().getState()::adaptAdvisoryChange)
+                .toList(),
             stepOutput.checkpoint().hash(),
             stepOutput.encodedVerdict().hash(),
             encodedManifest.hash(),
