@@ -23,6 +23,10 @@ final class SourceLoss {
   private final CoverageSums sums;
   private final PeerSums peers;
   private final boolean hasHorizon;
+
+  /** Whether the closing headers end before the horizon that the timers need. */
+  private final boolean isHorizonShort;
+
   private final FabricModel fabric;
   private final double period;
   private final int timeoutSeconds;
@@ -37,6 +41,7 @@ final class SourceLoss {
     this.peers = peers;
     hasHorizon = inputs.headers().horizonMs() > 0;
     fabric = inputs.fabric();
+    isHorizonShort = inputs.headers().horizonMs() < fabric.horizonMs();
     ExportTimer timer = model.timer;
     int chancePause = ExportTimer.computeChancePause(sums.getChanceIdleShare());
     if (timer.isKnown()) {
@@ -106,7 +111,7 @@ final class SourceLoss {
     Edge trailing = observation.trailing;
     if (trailing.isClosed) {
       return records;
-    } else if (isOverdue(trailing.toSecond)) {
+    } else if (isOverdue(trailing.toSecond) || (isHorizonShort && mayLackEndOfFlush())) {
       return records + forecastEdge(trailing);
     }
     records +=
@@ -117,6 +122,16 @@ final class SourceLoss {
         + (period == 1 && observation.messageCount > 0 && !model.isSilent
             ? lastSecond.estimateRecords(model)
             : 0);
+  }
+
+  /** Returns whether its last flush should be over, but has no partly filled last message. */
+  private boolean mayLackEndOfFlush() {
+    ExportTimer timer = model.timer;
+    return period > 1
+        && timer.isKnown()
+        && observation.messageCount > 0
+        && observation.endsWithFullMessage
+        && timer.getLastFlushSecond() + timer.getFlushSeconds() <= observation.trailing.toSecond;
   }
 
   /** Returns this window's part of the records in the closed {@code edge}. */

@@ -5,6 +5,7 @@ import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.pipeline.verify.Verification;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.protocol.Frame.Outcome;
 import io.waveline.window.verdict.WindowLine.Status;
 import java.util.stream.IntStream;
@@ -22,6 +23,9 @@ class HorizonTest {
   private static final int LOSSY_WINDOW = 8;
   private static final int FULL_SIZE = 4;
   private static final int FLUSH_SIZE = 2 * FULL_SIZE + 2;
+
+  /** A lossy flush has this many more records, so that no forecast equals its measured loss. */
+  private static final int EXCESS_SIZE = 1;
 
   @ParameterizedTest
   @CsvSource({"1, 0", "2, 5", "3, 5", "5, 5", "7, 10", "10, 10"})
@@ -95,6 +99,144 @@ class HorizonTest {
     assertLossIsMeasured(cluster, sender);
   }
 
+  @Test
+  void hasTheOfflineDigestsAfterAPauseOfTheOnlySender() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender sender = cluster.startSender("paused", 0, RACK_COUNT);
+
+    sendInRealTime(cluster, sender, 10, 0, 5 * LOSSY_WINDOW + 6);
+    cluster.simulation.getMachine("paused").pause();
+    cluster.simulation.runFor(40_000);
+    cluster.simulation.getMachine("paused").resume();
+    sendInRealTime(cluster, sender, 10, 5 * LOSSY_WINDOW + 6, 5 * WINDOW_COUNT);
+
+    assertLossIsMeasured(cluster, sender);
+  }
+
+  @Test
+  void hasTheOfflineDigestsAfterManyAttemptsAtOneWindow() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender sender = cluster.startSender();
+
+    sendInRealTime(cluster, sender, 10, 0, 5 * LOSSY_WINDOW + 11);
+    cluster.simulation.getMachine("sender0").pause();
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      restartLocalizer(cluster);
+    }
+    cluster.simulation.getMachine("sender0").resume();
+    cluster.simulation.runFor(3_000);
+    sendInRealTime(cluster, sender, 10, 5 * LOSSY_WINDOW + 11, 5 * WINDOW_COUNT);
+
+    assertLossIsMeasured(cluster, sender);
+  }
+
+  @Test
+  void timeoutContinuesThroughShortAttempts() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender sender = cluster.startSender();
+    sendInRealTime(cluster, sender, 10, 0, 5 * LOSSY_WINDOW);
+
+    for (int restartCount = 0; restartCount < 5; restartCount++) {
+      cluster.simulation.runFor(6_000);
+      restartLocalizer(cluster);
+    }
+
+    assertThat(sender.isResolved()).isTrue();
+  }
+
+  /** The sender expires within a horizon, and returns before that horizon's windows are frozen. */
+  @ParameterizedTest
+  @ValueSource(ints = {12, 16})
+  void hasTheOfflineDigestsIfAnExpiredSenderReturns(int pauseSeconds) {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender paused = cluster.startSender("paused", 0, 0);
+    TestSender other = cluster.startSender();
+    int pauseSecond = 5 * LOSSY_WINDOW + 6;
+
+    for (int second = 0; second < 5 * WINDOW_COUNT; second++) {
+      if (second == pauseSecond) {
+        cluster.simulation.getMachine("paused").pause();
+      } else if (second == pauseSecond + pauseSeconds) {
+        cluster.simulation.getMachine("paused").resume();
+        IntStream.range(pauseSecond, second).forEach(missed -> sendSecond(paused, 10, missed));
+      }
+      if (second < pauseSecond || second >= pauseSecond + pauseSeconds) {
+        sendSecond(paused, 10, second);
+      }
+      other.sender.advanceWatermark(getWindowStartMs(0) + 1_000L * (second + 1));
+      cluster.simulation.runFor(1_000);
+    }
+    other.sender.finish(() -> {});
+    paused.sender.finish(() -> {});
+    cluster.waitUntil(paused::isResolved);
+
+    cluster.assertOfflineDigests(0, WINDOW_COUNT);
+    assertThat(cluster.getWindowLine(LOSSY_WINDOW).status()).isEqualTo(Status.INCOMPLETE);
+  }
+
+  @Test
+  void waitsForHorizonsAgainIfNoBackPressureCausedTheTimeout() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender sender = cluster.startSender();
+    sendInRealTime(cluster, sender, 10, 0, 30);
+    cluster.simulation.runFor(30_000);
+    assertThat(sender.isResolved()).isTrue();
+
+    sendInRealTime(cluster, sender, 10, 30, 44);
+
+    assertThat(sender.sender.getCommittedMs()).isEqualTo(getWindowStartMs(6));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10})
+  void lossyWindowIsIncompleteWithoutItsHorizon(int timerSeconds) {
+    PipelineCluster cluster = new PipelineCluster(1);
+    TestSender sender = cluster.startSender();
+
+    sendInRealTime(cluster, sender, timerSeconds, 0, 5 * LOSSY_WINDOW + 5);
+    cluster.waitUntil(sender::isResolved);
+
+    assertThat(cluster.getWindowLine(LOSSY_WINDOW - 1).status()).isEqualTo(Status.COMPLETE);
+    assertThat(cluster.getWindowLine(LOSSY_WINDOW).status()).isEqualTo(Status.INCOMPLETE);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "short-horizon", message = "digest of window")
+  void hasTheOfflineDigestsIfTheOwnerHasNoMemoryForTheHorizon() {
+    PipelineCluster cluster = new PipelineCluster(1, 40_000, PipelineCluster.RETENTION);
+    TestSender sender = cluster.startSender();
+
+    IntStream.range(0, 5 * WINDOW_COUNT).forEach(second -> sendSecond(sender, 10, second));
+
+    assertLossIsMeasured(cluster, sender);
+  }
+
+  /** The successor of the killed sender lacks the messages whose headers closed the lossy window. */
+  @Test
+  @ExpectedFailure(bug = "uncounted-headers", message = "digest of window")
+  void hasTheOfflineDigestsIfTheMessagesOfAHorizonAreNeverCounted() {
+    PipelineCluster cluster = new PipelineCluster(1);
+    TestSender killed = cluster.startSender("killed", 0, 0);
+    sendInRealTime(cluster, killed, 10, 0, 5 * LOSSY_WINDOW + 16);
+    cluster.simulation.getMachine("killed").kill();
+    restartLocalizer(cluster);
+
+    TestSender successor = cluster.startSender();
+    sendInRealTime(cluster, successor, 10, 5 * LOSSY_WINDOW + 16, 5 * WINDOW_COUNT);
+    successor.sender.finish(() -> {});
+
+    cluster.assertOfflineDigests(0, WINDOW_COUNT);
+  }
+
+  private static void restartLocalizer(PipelineCluster cluster) {
+    int id = cluster.getLocalizerId();
+    cluster.getMachine(id).kill();
+    cluster.simulation.runFor(3_000);
+    cluster.startNode(id);
+    cluster.waitUntil(cluster.getAnalyzer(id)::isReady);
+    cluster.simulation.runFor(1_000);
+  }
+
   private static void assertLossIsMeasured(PipelineCluster cluster, TestSender sender) {
     sender.sender.finish(() -> {});
     cluster.waitUntil(sender::isResolved);
@@ -129,8 +271,9 @@ class HorizonTest {
     long timeMs = getWindowStartMs(0) + 1_000L * second;
     for (int rack = second % timerSeconds; rack < RACK_COUNT; rack += timerSeconds) {
       boolean isLossy = rack % 3 == 0 && second >= 5 * LOSSY_WINDOW;
+      int earlierLossCount = isLossy ? (second - 5 * LOSSY_WINDOW) / timerSeconds : 0;
       for (int offset = 0; offset < (isLossy ? FULL_SIZE : FLUSH_SIZE); offset += FULL_SIZE) {
-        long sequence = (long) FLUSH_SIZE * (second / timerSeconds) + offset;
+        long sequence = (long) FLUSH_SIZE * (second / timerSeconds) + EXCESS_SIZE * earlierLossCount + offset;
         sender.addMessage(
             TestFabric.createMessage(
                 rack, sequence, timeMs, Math.min(FULL_SIZE, FLUSH_SIZE - offset)));

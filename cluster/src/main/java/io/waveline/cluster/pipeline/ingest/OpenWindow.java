@@ -52,11 +52,12 @@ final class OpenWindow {
   private final Map<HeldBatch.Key, HeldBatch> batches = new LinkedHashMap<>();
   private final List<SealedSegment> segments = new ArrayList<>();
 
-  /** The batches in no segment. Once the window is frozen, these arrived too late to count. */
+  /** The batches in no segment. Once the window is sealed, these arrived too late to count. */
   private final List<HeldBatch> unsealed = new ArrayList<>();
 
   private long unsealedBytes;
   private long heapBytes;
+  private boolean isSealed;
   private long frozenAttempt = NOT_FROZEN;
   private @Nullable Freeze freeze;
 
@@ -124,7 +125,7 @@ final class OpenWindow {
   List<HeldBatch> listCountedBatches() {
     return Stream.concat(
             segments.stream().flatMap(segment -> segment.getBatches().stream()),
-            isFrozen() ? Stream.empty() : unsealed.stream())
+            isSealed ? Stream.empty() : unsealed.stream())
         .toList();
   }
 
@@ -145,15 +146,27 @@ final class OpenWindow {
   void addBatch(HeldBatch batch) {
     batches.put(batch.key, batch);
     heapBytes += batch.getHeapBytes();
-    addUnsealed(batch, !isFrozen());
+    addUnsealed(batch, !isSealed);
+  }
+
+  boolean isSealed() {
+    return isSealed;
+  }
+
+  /** Fixes the set of messages that the present attempt counts. */
+  void seal() {
+    if (!isSealed) {
+      sealSegment();
+      isSealed = true;
+    }
   }
 
   /**
-   * Fixes the set of messages that {@code attempt} counts. {@code callback} gets the encoded {@link
+   * Seals the window for a commit by {@code attempt}. {@code callback} gets the encoded {@link
    * FrozenMessages} once at least their index is stored.
    */
   void freeze(long attempt, Consumer<byte[]> callback) {
-    sealSegment();
+    seal();
     frozenAttempt = attempt;
     if (segments.isEmpty()) {
       callback.accept(encodeAnswer(List.of()));
@@ -175,6 +188,7 @@ final class OpenWindow {
 
   /** Undoes the freeze of an attempt that has ended. */
   void reopen() {
+    isSealed = false;
     frozenAttempt = NOT_FROZEN;
     cancelFreeze();
   }

@@ -10,6 +10,7 @@ import io.waveline.detector.step.RejectedMessages;
 import io.waveline.protocol.Frame;
 import io.waveline.runtime.Connection;
 import io.waveline.storage.segment.SegmentStore;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -76,6 +77,7 @@ public final class ShardOwner {
   private long lastCommittedBytes;
   private long lastQueriedWindowMs = Long.MIN_VALUE;
   private long lastCountedWindowMs = Long.MIN_VALUE;
+  private long sealedBeforeMs = Long.MIN_VALUE;
 
   /** Until this window is frozen or committed, senders resend nothing else. */
   private long urgentWindowMs = ClusterState.NO_WINDOW;
@@ -167,10 +169,17 @@ public final class ShardOwner {
     lastQueriedWindowMs = startMs;
   }
 
-  /** Returns the batches of the windows that start from {@code fromMs} and before {@code toMs}. */
-  public List<byte[]> listMessages(long fromMs, long toMs) {
-    return windows.subMap(fromMs, toMs).values().stream()
-        .flatMap(window -> window.getBatches().stream())
+  /**
+   * Returns the counted batches of the windows that start from {@code fromMs} and before {@code
+   * toMs}. Further batches of those are late, since an earlier window's verdict would lack them.
+   */
+  public List<byte[]> sealWindows(long fromMs, long toMs) {
+    sealedBeforeMs = Math.max(sealedBeforeMs, toMs);
+    Collection<OpenWindow> sealed = windows.subMap(fromMs, toMs).values();
+    sealed.forEach(OpenWindow::seal);
+    startSegments();
+    return sealed.stream()
+        .flatMap(window -> window.listCountedBatches().stream())
         .map(batch -> batch.messages)
         .toList();
   }
@@ -266,8 +275,11 @@ public final class ShardOwner {
 
   private void holdBatch(HeldBatch batch) {
     OpenWindow window = getWindow(batch.windowStartMs);
+    if (batch.windowStartMs < sealedBeforeMs) {
+      window.seal();
+    }
     window.addBatch(batch);
-    if (batch.messages.length > 0 && !window.isFrozen()) {
+    if (batch.messages.length > 0 && !window.isSealed()) {
       onCountedBatch.accept(batch);
     }
     heapBytes += batch.getHeapBytes();
@@ -289,7 +301,7 @@ public final class ShardOwner {
     OpenWindow window = getWindow(startMs);
     counters.shedMessageCount += window.shedMessages.getMessageCount();
     for (HeldBatch batch : window.shedMessages.removeBatches()) {
-      if (isOwned.test(batch)) {
+      if (isOwned.test(batch) && startMs >= sealedBeforeMs) {
         counters.shedMessageCount -= batch.messageCount;
         holdBatch(batch);
       }
@@ -305,6 +317,7 @@ public final class ShardOwner {
   public void startAttempt(Attempt attempt, long newMaxBytes, IntPredicate isHolderIntact) {
     maxBytes = newMaxBytes;
     lastQueriedWindowMs = Long.MIN_VALUE;
+    sealedBeforeMs = Long.MIN_VALUE;
     isOwned = batch -> attempt.ownsShard(batch.shardIndex, batch.attempt);
     urgentWindowMs = hasLargeWindows() ? state.getNextAnalyzedWindowMs() : ClusterState.NO_WINDOW;
     for (OpenWindow window : windows.values()) {

@@ -1,8 +1,11 @@
 package io.waveline.cluster.pipeline.localizer;
 
+import io.waveline.cluster.pipeline.protocol.SenderDelay;
 import io.waveline.cluster.state.ClusterState;
-import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.Windows;
+import io.waveline.protocol.Frame;
+import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -11,21 +14,24 @@ import org.slf4j.LoggerFactory;
  * whose first sequence numbers state its loss.
  *
  * <p>The horizon ends early at the end of the input, and at the end of the run after a skip, beyond
- * which owners accept nothing. It also does if the senders stop advancing, since their buffers or
+ * which owners accept nothing. It also does if live senders stop advancing, since their buffers or
  * the owners' memory may be full until the window is committed. That would recur, so the next
  * windows do not wait. See journal/decisions/coverage-horizon.md.
  */
 final class HorizonTimer {
   private static final Logger LOG = LoggerFactory.getLogger(HorizonTimer.class);
 
-  /** A sender that fails just before its next advance has expired by then. */
+  /** Exceeds the interval between two advances of a sender by more than a grace period. */
   static final long TIMEOUT_MS = Windows.LENGTH_MS + SenderTracker.GRACE_PERIOD_MS + 1_000;
 
   /** Keeps the timeouts below a seventh of the time. */
   private static final long SUSPENSION_MS = 120_000;
 
-  /** Each attempt restarts the timeout, so only this many wait for one window. */
-  private static final int MAX_ATTEMPT_COUNT = 3;
+  /** A sender that does not advance this long after all commits had no back-pressure. */
+  private static final long RESUME_TIMEOUT_MS = 2 * Windows.LENGTH_MS;
+
+  /** Carries the timeout to the next attempt. Real senders have hexadecimal ids. */
+  static final String DELAY_ID = "horizon";
 
   private final ClusterState state;
   private final SenderTracker senders;
@@ -36,19 +42,34 @@ final class HorizonTimer {
   /** The window that has waited since the last tick. */
   private long waitingWindowMs = ClusterState.NO_WINDOW;
 
-  private long deliveredMs;
+  private long committedMs;
+
+  /** The highest delivered time since the last commit, in this attempt or earlier ones. */
+  private long highestDeliveredMs = Frame.NO_TIME;
+
+  /** The time that has counted since the last increase of either. */
   private long stalledMs;
 
   /** Earlier windows do not wait. */
   private long suspendedUntilMs = Long.MIN_VALUE;
 
-  HorizonTimer(ClusterState state, SenderTracker senders, long attempt) {
-    CommittedWindow last = state.getLastWindow();
-    if (last != null && attempt - last.attempt() > MAX_ATTEMPT_COUNT) {
-      suspendedUntilMs = state.getNextAnalyzedWindowMs() + Windows.LENGTH_MS;
-    }
+  HorizonTimer(ClusterState state, SenderTracker senders, List<SenderDelay> delays) {
     this.state = state;
     this.senders = senders;
+    committedMs = state.getNextWindowStartMs();
+    for (SenderDelay delay : delays) {
+      if (delay.senderId().equals(DELAY_ID)) {
+        stalledMs = delay.stallMs();
+        highestDeliveredMs = delay.highestWatermarkMs();
+      }
+    }
+  }
+
+  /** Returns what the next attempt needs to continue the timeout. */
+  Stream<SenderDelay> listDelays() {
+    return stalledMs == 0
+        ? Stream.empty()
+        : Stream.of(new SenderDelay(DELAY_ID, 0, stalledMs, highestDeliveredMs));
   }
 
   int getLatestHorizonMs() {
@@ -79,18 +100,29 @@ final class HorizonTimer {
 
   /** Records {@code elapsedMs} in which the cluster could accept data. */
   void advanceTime(long elapsedMs) {
-    boolean isStalled =
-        waitingWindowMs != ClusterState.NO_WINDOW && senders.findDeliveredMs() == deliveredMs;
-    stalledMs = isStalled ? stalledMs + elapsedMs : 0;
-    if (stalledMs >= TIMEOUT_MS) {
-      LOG.warn(
-          "the senders have not advanced beyond {} ms for {} ms; windows before {} ms do not wait for their horizon",
-          deliveredMs,
-          stalledMs,
-          waitingWindowMs + SUSPENSION_MS);
-      suspendedUntilMs = waitingWindowMs + SUSPENSION_MS;
+    long deliveredMs = senders.findDeliveredMs();
+    if (deliveredMs > highestDeliveredMs || state.getNextWindowStartMs() != committedMs) {
+      highestDeliveredMs = deliveredMs;
+      committedMs = state.getNextWindowStartMs();
+      stalledMs = 0;
+    } else if (waitingWindowMs != ClusterState.NO_WINDOW) {
+      // Back-pressure stops no heartbeats, so the wait for a silent sender has its own timeout.
+      stalledMs += senders.isAwaitingSilentSender() ? 0 : elapsedMs;
+      if (stalledMs >= TIMEOUT_MS) {
+        suspendedUntilMs = waitingWindowMs + SUSPENSION_MS;
+        LOG.warn(
+            "the senders have not advanced beyond {} ms for {} ms; windows before {} ms do not wait for their horizon",
+            deliveredMs,
+            stalledMs,
+            suspendedUntilMs);
+      }
+    } else if (committedMs < suspendedUntilMs && deliveredMs < committedMs + Windows.LENGTH_MS) {
+      stalledMs += elapsedMs;
+      if (stalledMs >= RESUME_TIMEOUT_MS) {
+        suspendedUntilMs = Long.MIN_VALUE;
+        stalledMs = 0;
+      }
     }
-    deliveredMs = senders.findDeliveredMs();
     waitingWindowMs = ClusterState.NO_WINDOW;
   }
 

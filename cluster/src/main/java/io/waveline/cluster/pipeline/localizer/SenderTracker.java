@@ -112,6 +112,10 @@ public final class SenderTracker {
       return drained ? Long.MAX_VALUE : Math.max(liveWatermarkMs, watermarkMs);
     }
 
+    boolean isSilent() {
+      return isRegistered() && !drained && !isLive();
+    }
+
     boolean isLive() {
       return isRegistered() && silenceMs < LIVE_TIMEOUT_MS;
     }
@@ -169,7 +173,7 @@ public final class SenderTracker {
     }
     Set<String> registeredIds = Set.copyOf(senders.keySet());
     for (SenderDelay delay : senderDelays) {
-      if (DiscoveryTimer.isTimerDelay(delay)) {
+      if (DiscoveryTimer.isTimerDelay(delay) || delay.senderId().equals(HorizonTimer.DELAY_ID)) {
         continue;
       }
       Sender sender = senders.computeIfAbsent(delay.senderId(), _ -> new Sender());
@@ -346,8 +350,13 @@ public final class SenderTracker {
   }
 
   boolean hasSilentSender() {
+    return senders.values().stream().anyMatch(Sender::isSilent);
+  }
+
+  /** Returns whether a silent sender has a part of its grace period left. */
+  boolean isAwaitingSilentSender() {
     return senders.values().stream()
-        .anyMatch(sender -> sender.isRegistered() && !sender.drained && !sender.isLive());
+        .anyMatch(sender -> sender.isSilent() && sender.usedGraceMs < GRACE_PERIOD_MS);
   }
 
   boolean isDelivered(long endMs) {

@@ -97,7 +97,7 @@ public final class WindowScheduler {
             createDiscoveryTimer(DiscoveryTimer.Scope.DECLARED_SENDERS),
             state.getDeclaredSenders().getNames());
     this.arrivals = new InputArrivals(services, assignment.attempt());
-    this.horizons = new HorizonTimer(state, senders, assignment.attempt());
+    this.horizons = new HorizonTimer(state, senders, assignment.senderDelays());
     this.drains = new DrainTimer(services);
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
     this.loads = new LoadTracker(services.loop(), root, assignment);
@@ -216,7 +216,8 @@ public final class WindowScheduler {
   public List<SenderDelay> listSenderDelays() {
     Set<String> unloggedIds = senders.listRegisteredIds();
     state.getSenders().stream().map(SenderTracker::parseSenderId).forEach(unloggedIds::remove);
-    return Stream.concat(senders.listSenderDelays().stream(), routeFeeds.listDelays())
+    return Stream.of(senders.listSenderDelays().stream(), routeFeeds.listDelays(), horizons.listDelays())
+        .flatMap(delays -> delays)
         .filter(delay -> !unloggedIds.contains(delay.senderId()))
         .toList();
   }
@@ -322,6 +323,7 @@ public final class WindowScheduler {
       frozenWindows.add(window);
       if (assignment.stepFailures().getRemedy(startMs) == StepFailures.Remedy.NONE
           && !isSkipped(startMs)) {
+        hasFrozenWindow = true;
         root.executeRequest(
             TreeRequest.withoutQuery(TreeRequest.Type.FREEZE, assignment.attempt(), startMs),
             answer ->
@@ -329,7 +331,6 @@ public final class WindowScheduler {
       } else {
         window.setMessages(new FrozenMessages(List.of(), List.of()));
       }
-      hasFrozenWindow = true;
       steps.addWindow(window);
     }
     if (!closed) {

@@ -241,7 +241,7 @@ public final class TreeNode {
       case CLOSING_HEADERS -> {
         long endMs = request.windowStartMs() + Windows.LENGTH_MS;
         List<byte[]> batches =
-            owner.listMessages(endMs, endMs + HeaderRequests.decodeHorizonMs(request));
+            owner.sealWindows(endMs, endMs + HeaderRequests.decodeHorizonMs(request));
         services
             .stepExecutor()
             .offload(
