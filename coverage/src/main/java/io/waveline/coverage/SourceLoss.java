@@ -111,8 +111,13 @@ final class SourceLoss {
     Edge trailing = observation.trailing;
     if (trailing.isClosed) {
       return records;
-    } else if (isOverdue(trailing.toSecond) || (isHorizonShort && mayLackEndOfFlush())) {
+    } else if (isOverdue(trailing.toSecond)) {
       return records + forecastEdge(trailing);
+    } else if (isHorizonShort && mayLackEndOfFlush()) {
+      // A gap before the flush may explain the same shortfall.
+      double leadingRecords =
+          observation.hasEdges && leading.isClosed ? Math.max(0, divideGap(leading)) : 0;
+      records += Math.max(0, forecastEdge(trailing) - leadingRecords);
     }
     records +=
         observation.counterRecords > 0
@@ -131,6 +136,8 @@ final class SourceLoss {
         && timer.isKnown()
         && observation.messageCount > 0
         && observation.endsWithFullMessage
+        // A source whose messages all have one size shows nothing by it.
+        && (!model.endedWithFullMessage || observation.leading.records > 0)
         && timer.getLastFlushSecond() + timer.getFlushSeconds() <= observation.trailing.toSecond;
   }
 

@@ -552,7 +552,7 @@ class CoverageStatusTest {
       stream.recordRate = second -> second % 5 == 4 ? 1500 : 0;
       stream.addLoss(99.5, 102, 1);
     }
-    generator.assertStatusIsRight(110, second -> second < 100);
+    generator.assertStatusIsRight(100);
   }
 
   @Test

@@ -74,6 +74,10 @@ public final class FailingSteps {
     stalledLocalizerMachines.add(machine);
   }
 
+  void repairLocalizerOn(SimulatedMachine machine) {
+    stalledLocalizerMachines.remove(machine);
+  }
+
   void repairWindow(long startMs) {
     modesByWindow.remove(startMs);
   }

@@ -188,16 +188,17 @@ class HorizonTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 10})
-  void lossyWindowIsIncompleteWithoutItsHorizon(int timerSeconds) {
+  @CsvSource({"5, 1", "10, 1", "10, 2", "10, 5"})
+  void lossyWindowsAreIncompleteWithoutTheirHorizon(int timerSeconds, int lossyCount) {
     PipelineCluster cluster = new PipelineCluster(1);
     TestSender sender = cluster.startSender();
 
-    sendInRealTime(cluster, sender, timerSeconds, 0, 5 * LOSSY_WINDOW + 5);
+    sendInRealTime(cluster, sender, timerSeconds, 0, 5 * (LOSSY_WINDOW + lossyCount));
     cluster.waitUntil(sender::isResolved);
 
     assertThat(cluster.getWindowLine(LOSSY_WINDOW - 1).status()).isEqualTo(Status.COMPLETE);
-    assertThat(cluster.getWindowLine(LOSSY_WINDOW).status()).isEqualTo(Status.INCOMPLETE);
+    assertThat(IntStream.range(LOSSY_WINDOW, LOSSY_WINDOW + lossyCount).mapToObj(cluster::getWindowLine))
+        .allMatch(line -> line.status() == Status.INCOMPLETE);
   }
 
   @Test

@@ -25,7 +25,7 @@ class SlowWorkTest {
   private int sentWindowCount;
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 7, 16})
+  @ValueSource(ints = {1, 2, 3, 7, 16})
   void windowThatTakesAMinuteOnEveryLocalizerIsComputedOnce(int nodeCount) {
     startCluster(nodeCount);
     long firstAttempt = state.getAttempt();
@@ -69,7 +69,7 @@ class SlowWorkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 16})
+  @ValueSource(ints = {2, 3, 16})
   void blockedLocalizerIsReplaced(int nodeCount) {
     startCluster(nodeCount);
     int blockedId = cluster.getLocalizerId();
@@ -83,7 +83,7 @@ class SlowWorkTest {
 
   /** A plain timeout of 20 s, with a check of the preparation's time, takes at least this long. */
   @ParameterizedTest
-  @CsvSource({"3, 5, 1500, 40000", "16, 5, 1500, 32500", "7, 3, 4000, 43500"})
+  @CsvSource({"2, 5, 1500, 40000", "3, 5, 1500, 40000", "16, 5, 1500, 32500", "7, 3, 4000, 43500"})
   void throttledLocalizerIsReplaced(int nodeCount, int slowdown, long costMs, long limitMs) {
     startCluster(nodeCount, costMs);
     int slowId = cluster.getLocalizerId();
@@ -91,6 +91,36 @@ class SlowWorkTest {
     throttleMachine(slowId, slowdown);
 
     assertThat(runUntil(() -> isReplaced(slowId))).isLessThanOrEqualTo(limitMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7})
+  void pausedLocalizerIsReplaced(int nodeCount) {
+    startCluster(nodeCount);
+    cluster.getMachine(cluster.getLocalizerId()).pause();
+
+    assertThat(runUntil(() -> isAcknowledged(SLOW_WINDOW))).isLessThanOrEqualTo(20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7})
+  void localizerWithAStalledDiskIsReplaced(int nodeCount) {
+    startCluster(nodeCount);
+    cluster.getMachine(cluster.getLocalizerId()).setDiskLatencyMs(200_000, 200_001);
+
+    assertThat(runUntil(() -> isAcknowledged(SLOW_WINDOW))).isLessThanOrEqualTo(40_000);
+  }
+
+  /** No other node can take the role, so a new attempt must repeat the step. */
+  @Test
+  void blockedStepOfTheOnlyAnalyzerIsRepeated() {
+    startCluster(1);
+    cluster.failingSteps.stallLocalizerOn(cluster.getMachine(0));
+    sendDueWindows();
+    cluster.simulation.runFor(2_000);
+    cluster.failingSteps.repairLocalizerOn(cluster.getMachine(0));
+
+    assertThat(runUntil(() -> isCommitted(SLOW_WINDOW))).isLessThanOrEqualTo(40_000);
   }
 
   @Test
@@ -139,6 +169,10 @@ class SlowWorkTest {
 
   private boolean isCommitted(int window) {
     return state.getNextWindowStartMs() > getWindowStartMs(window);
+  }
+
+  private boolean isAcknowledged(int window) {
+    return sender.sender.getCommittedMs() > getWindowStartMs(window);
   }
 
   private boolean isReplaced(int localizerId) {

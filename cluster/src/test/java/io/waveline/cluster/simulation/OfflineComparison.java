@@ -6,6 +6,7 @@ import io.waveline.cluster.simulation.Workload.Message;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.ContentHash;
+import io.waveline.flow.FlowMessage;
 import io.waveline.coverage.ClosingHeaders;
 import io.waveline.detector.offline.WindowAnalyzer;
 import io.waveline.detector.step.InProcessStep;
@@ -88,7 +89,7 @@ final class OfflineComparison {
               counted.stream().map(Message::bytes).toList(),
               InProcessStep.readHorizonMs(checkpoint) == 0
                   ? ClosingHeaders.NONE
-                  : fetchClosingHeaders(cluster, published));
+                  : findClosingHeaders(cluster, published, messagesByWindow));
       WindowLine expected = result.verdict().window();
       if (published.failure() != null) {
         expected = expected.withFailure(published.failure());
@@ -134,7 +135,30 @@ final class OfflineComparison {
     return comparedCount;
   }
 
-  /** They are inputs of the window, even if their own messages were never acknowledged. */
+  /**
+   * Selects the headers from the counted messages within the stored horizon. If a window of that
+   * horizon is not analyzed, it returns the stored ones: see uncounted-headers in README.md.
+   */
+  private static ClosingHeaders findClosingHeaders(
+      SimulatedCluster cluster, WindowLine window, Map<Long, List<Message>> messagesByWindow) {
+    ClosingHeaders stored = fetchClosingHeaders(cluster, window);
+    ClosingHeaders.Collector headers =
+        new ClosingHeaders.Collector(window.startMs(), stored.horizonMs());
+    for (WindowLine later : cluster.publications.windows) {
+      if (later.startMs() > window.startMs()
+          && later.startMs() < window.endMs() + stored.horizonMs()) {
+        List<Message> counted =
+            findCountedMessages(
+                cluster, later, messagesByWindow.getOrDefault(later.startMs(), List.of()));
+        if (counted == null || later.skipped() != null || later.failure() != null) {
+          return stored;
+        }
+        counted.forEach(message -> FlowMessage.forEach(message.bytes(), headers::addMessage));
+      }
+    }
+    return headers.build();
+  }
+
   private static ClosingHeaders fetchClosingHeaders(SimulatedCluster cluster, WindowLine window) {
     Analyzer analyzer = cluster.analyzers.getFirst().getAnalyzer();
     CommittedWindow commit = analyzer.getState().getRecentWindow(window.startMs());

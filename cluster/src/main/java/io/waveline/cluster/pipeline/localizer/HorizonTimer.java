@@ -106,8 +106,8 @@ final class HorizonTimer {
       committedMs = state.getNextWindowStartMs();
       stalledMs = 0;
     } else if (waitingWindowMs != ClusterState.NO_WINDOW) {
-      // Back-pressure stops no heartbeats, so the wait for a silent sender has its own timeout.
-      stalledMs += senders.isAwaitingSilentSender() ? 0 : elapsedMs;
+      // Back-pressure stops no heartbeats, so the wait for an absent sender has its own timeout.
+      stalledMs += senders.isAwaitingAbsentSender() ? 0 : elapsedMs;
       if (stalledMs >= TIMEOUT_MS) {
         suspendedUntilMs = waitingWindowMs + SUSPENSION_MS;
         LOG.warn(

@@ -353,9 +353,9 @@ public final class SenderTracker {
     return senders.values().stream().anyMatch(Sender::isSilent);
   }
 
-  /** Returns whether a silent sender has a part of its grace period left. */
-  boolean isAwaitingSilentSender() {
-    return senders.values().stream()
+  /** Returns whether a timeout for a silent or an unknown sender has time left. */
+  boolean isAwaitingAbsentSender() {
+    return findDiscoveryLimitMs() != Long.MAX_VALUE || senders.values().stream()
         .anyMatch(sender -> sender.isSilent() && sender.usedGraceMs < GRACE_PERIOD_MS);
   }
 
