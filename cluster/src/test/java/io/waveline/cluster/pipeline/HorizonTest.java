@@ -88,9 +88,12 @@ class HorizonTest {
   void waitsForADeadSenderOnlyDuringItsGracePeriod() {
     PipelineCluster cluster = new PipelineCluster(3);
     TestSender sender = cluster.startSender();
-    cluster.startSender("dead", 0, 0).advanceWatermark(LOSSY_WINDOW + 1);
+    TestSender dead = cluster.startSender("dead", 0, 0);
 
-    sendInRealTime(cluster, sender, 5, 0, 5 * LOSSY_WINDOW + 5);
+    for (int window = 0; window <= LOSSY_WINDOW; window++) {
+      dead.advanceWatermark(window + 1);
+      sendInRealTime(cluster, sender, 5, 5 * window, 5 * window + 5);
+    }
     cluster.simulation.getMachine("dead").kill();
     sendInRealTime(cluster, sender, 5, 5 * LOSSY_WINDOW + 5, 5 * LOSSY_WINDOW + 17);
 
@@ -172,6 +175,42 @@ class HorizonTest {
 
     cluster.assertOfflineDigests(0, WINDOW_COUNT);
     assertThat(cluster.getWindowLine(LOSSY_WINDOW).status()).isEqualTo(Status.INCOMPLETE);
+  }
+
+  /** The slow sender has no racks, and its watermark advances by {@code speed} times real time. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "0.5, true", "0.5, false"})
+  void slowSenderNeitherShortensHorizonsNorDelaysWindowsWithoutLimit(double speed, boolean isLive) {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender sender = cluster.startSender();
+    TestSender slow = cluster.startSender("slow", 0, 0);
+    int windowCount = 36;
+
+    for (int second = 0; second < 5 * windowCount; second++) {
+      long timeMs = getWindowStartMs(0) + 1_000L * second;
+      long slowMs = timeMs - (long) (1_000 * (1 - speed) * Math.max(0, second - 5 * LOSSY_WINDOW));
+      slow.sender.advanceWatermark(slowMs);
+      if (isLive) {
+        slow.sender.setLiveWatermarkSource(() -> slowMs);
+      }
+      sendInRealTime(cluster, sender, 10, second, second + 1);
+      if (second >= 30) {
+        assertThat(timeMs - sender.sender.getCommittedMs()).as("lag").isLessThan(45_000);
+      }
+    }
+
+    slow.sender.finish(() -> {});
+    sender.sender.finish(() -> {});
+    cluster.assertOfflineDigests(0, windowCount);
+  }
+
+  @Test
+  void tempParity() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender sender = cluster.startSender();
+    cluster.startSender("dead", 0, 0).advanceWatermark(LOSSY_WINDOW + 1);
+    sendInRealTime(cluster, sender, 1, 0, 5 * LOSSY_WINDOW + 15);
+    assertThat(sender.getOutcomeCounts()).containsKey(Outcome.LATE);
   }
 
   @Test

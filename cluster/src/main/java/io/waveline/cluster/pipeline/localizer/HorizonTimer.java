@@ -24,6 +24,9 @@ final class HorizonTimer {
   /** Exceeds the interval between two advances of a sender by more than a grace period. */
   static final long TIMEOUT_MS = Windows.LENGTH_MS + SenderTracker.GRACE_PERIOD_MS + 1_000;
 
+  /** A full spool stops the input too, so even the wait for input must end. */
+  private static final int INPUT_TIMEOUT_FACTOR = SenderTracker.EXTENDED_TIMEOUT_FACTOR;
+
   /** Keeps the timeouts below a seventh of the time. */
   private static final long SUSPENSION_MS = 120_000;
 
@@ -41,6 +44,8 @@ final class HorizonTimer {
 
   /** The window that has waited since the last tick. */
   private long waitingWindowMs = ClusterState.NO_WINDOW;
+
+  private boolean isOldestWindowWaiting;
 
   private long committedMs;
 
@@ -88,7 +93,19 @@ final class HorizonTimer {
             || getDeliveredPartMs(startMs, horizonMs) == limitToRun(startMs, horizonMs)
             || senders.hasInputEnded();
     waitingWindowMs = isReached ? waitingWindowMs : Math.max(waitingWindowMs, startMs);
+    isOldestWindowWaiting |= !isReached && startMs == state.getNextWindowStartMs();
     return isReached;
+  }
+
+  /** Returns whether the oldest uncommitted window has waited for its horizon since the last tick. */
+  boolean isOldestWindowWaiting() {
+    return isOldestWindowWaiting;
+  }
+
+  /** Returns the end of the first undelivered window after the oldest uncommitted one. */
+  long findAwaitedEndMs() {
+    long oldestEndMs = state.getNextWindowStartMs() + Windows.LENGTH_MS;
+    return Windows.getStartMs(Math.max(oldestEndMs, senders.findDeliveredMs())) + Windows.LENGTH_MS;
   }
 
   /** Returns the part of {@code horizonMs} whose messages all have receipts. */
@@ -106,9 +123,13 @@ final class HorizonTimer {
       committedMs = state.getNextWindowStartMs();
       stalledMs = 0;
     } else if (waitingWindowMs != ClusterState.NO_WINDOW) {
-      // Back-pressure stops no heartbeats, so the wait for an absent sender has its own timeout.
-      stalledMs += senders.isAwaitingAbsentSender() ? 0 : elapsedMs;
+      // The senders' own timeouts come first if they are absent or lack input.
+      if (!senders.isAwaitingAbsentSender()) {
+        stalledMs +=
+            elapsedMs / (senders.isAwaitingInput(findAwaitedEndMs()) ? INPUT_TIMEOUT_FACTOR : 1);
+      }
       if (stalledMs >= TIMEOUT_MS) {
+        senders.discardPendingStalls();
         suspendedUntilMs = waitingWindowMs + SUSPENSION_MS;
         LOG.warn(
             "the senders have not advanced beyond {} ms for {} ms; windows before {} ms do not wait for their horizon",
@@ -124,6 +145,7 @@ final class HorizonTimer {
       }
     }
     waitingWindowMs = ClusterState.NO_WINDOW;
+    isOldestWindowWaiting = false;
   }
 
   private long limitToRun(long startMs, int horizonMs) {

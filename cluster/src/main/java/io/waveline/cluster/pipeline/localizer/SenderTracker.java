@@ -75,6 +75,12 @@ public final class SenderTracker {
     long stallMs;
 
     /**
+     * The lag that it has caused within a horizon, although it had input. That may be back-pressure
+     * until the next commit, so it counts only if the sender advances without a horizon's timeout.
+     */
+    long pendingStallMs;
+
+    /**
      * Subtracted from {@link #stallMs} for this attempt only, so short attempts do not renew it.
      */
     long extensionMs;
@@ -96,7 +102,13 @@ public final class SenderTracker {
     void resetTimeouts() {
       usedGraceMs = 0;
       stallMs = 0;
+      pendingStallMs = 0;
       extensionMs = 0;
+    }
+
+    /** Returns whether it has stated that its input ends before {@code endMs}, and delivered it. */
+    boolean lacksInput(long endMs) {
+      return liveWatermarkMs != NO_TIME && liveWatermarkMs >= watermarkMs && liveWatermarkMs < endMs;
     }
 
     /** Returns whether the next attempt continues the timeouts; false for punctual senders. */
@@ -243,6 +255,8 @@ public final class SenderTracker {
       sender.extensionMs = 0;
     }
     if (sender.watermarkMs > sender.highestWatermarkMs) {
+      sender.stallMs += sender.pendingStallMs;
+      sender.pendingStallMs = 0;
       // Just after its expiry, a sender that is far behind is still near the open window.
       long marginMs = sender.expired && isFarBehind(sender) ? STALL_TIMEOUT_MS : 0;
       if (sender.watermarkMs >= openWindowMs + marginMs) {
@@ -359,6 +373,17 @@ public final class SenderTracker {
         .anyMatch(sender -> sender.isSilent() && sender.usedGraceMs < GRACE_PERIOD_MS);
   }
 
+  /** Returns whether only senders without input for it hold back the window ending at {@code endMs}. */
+  boolean isAwaitingInput(long endMs) {
+    List<Sender> awaited = senders.values().stream().filter(sender -> sender.holdsBack(endMs)).toList();
+    return !awaited.isEmpty() && awaited.stream().allMatch(sender -> sender.lacksInput(endMs));
+  }
+
+  /** Call it when the wait for a horizon times out. */
+  void discardPendingStalls() {
+    senders.values().forEach(sender -> sender.pendingStallMs = 0);
+  }
+
   boolean isDelivered(long endMs) {
     return findDeliveredMs() >= endMs;
   }
@@ -410,6 +435,11 @@ public final class SenderTracker {
    * @param routingWatermarkMs keeps a sender whose clock is ahead from making the others look late
    */
   void advanceStalls(long elapsedMs, long endMs, long routingWatermarkMs) {
+    advanceStalls(elapsedMs, endMs, routingWatermarkMs, /* isWithinHorizon= */ false);
+  }
+
+  /** {@code isWithinHorizon} states that an earlier window waits for the one that is held back. */
+  void advanceStalls(long elapsedMs, long endMs, long routingWatermarkMs, boolean isWithinHorizon) {
     frontierMs = Math.min(findHighestLiveWatermarkMs(), routingWatermarkMs);
     if (routingWatermarkMs != lastRoutingWatermarkMs) {
       if (lastRoutingWatermarkMs != NO_TIME) {
@@ -434,9 +464,14 @@ public final class SenderTracker {
     for (Sender sender : senders.values()) {
       if (sender.holdsBack(endMs)) {
         // Moving shards to owners that the sender reaches can take several attempts.
-        sender.stallMs +=
+        long stallMs =
             elapsedMs
                 / Math.max(sender.timeoutFactor, sender.unreachableNodeIndexes.isEmpty() ? 1 : 3);
+        if (isWithinHorizon && !sender.lacksInput(endMs)) {
+          sender.pendingStallMs += stallMs;
+        } else {
+          sender.stallMs += stallMs;
+        }
       }
     }
   }

@@ -170,17 +170,20 @@ public final class WindowScheduler {
     drains.onTick();
     if (ownersAnswered && services.membership().isReady()) {
       senders.advanceGracePeriods(TICK_MS);
-      horizons.advanceTime(TICK_MS);
-      if (startMs != NO_WINDOW) {
+      if (horizons.isOldestWindowWaiting()) {
+        long endMs = horizons.findAwaitedEndMs();
+        senders.advanceStalls(
+            TICK_MS, endMs, routeFeeds.predictWatermarkMs(), /* isWithinHorizon= */ true);
+        expireSenders(endMs);
+      } else if (startMs != NO_WINDOW) {
         // While an earlier window is pending, back-pressure may be what stalls a sender.
         senders.advanceStalls(
             frozenWindows.isEmpty() ? TICK_MS : 0,
             startMs + Windows.LENGTH_MS,
             routeFeeds.predictWatermarkMs());
         expireSenders(startMs + Windows.LENGTH_MS);
-        // No stall counts against a horizon, so this only ends the wait for a silent sender.
-        expireSenders(startMs + Windows.LENGTH_MS + horizons.getLatestHorizonMs());
       }
+      horizons.advanceTime(TICK_MS);
     }
     if (frozenWindows.size() == 1) {
       loads.onTick();
