@@ -74,6 +74,31 @@ known horizon, and the step only for a rise.
 The first version gave a horizon to every timer, and 78 of the pipeline's 602 tests failed: their racks send one message
 in each window, and stop at its end. A punctual flush of one message has arrived or is overdue, so it needs none.
 
+### What failures did to the horizon
+
+Tests in `HorizonTest` found these with 10 s timers and loss. Its first workload hid the third, because every forecast
+equalled the true loss.
+
+| Case | Effect | Now |
+| --- | --- | --- |
+| The only sender pauses for over 16 s | Another digest than `analyze`, and no horizon for two minutes | The timeout pauses for silent senders |
+| Four attempts at one window | Another digest | The timeout passes to the next attempt, and the rule is gone |
+| An expired sender returns within the horizon | Its records were acknowledged, but had not closed the earlier window | The request seals the horizon's windows |
+| A horizon ends early | A window that lacked a fifth of its records was complete | A flush that stops at a full message counts as cut |
+
+From reading the code, a sender at half speed never expired, since it only ever delayed a horizon. It now has the usual timeouts.
+
+Counting every flush that ends with a full message made the last window incomplete for sparse sources, whose messages all
+have one size. So the previous flush must have ended otherwise, or with a gap.
+
+With a horizon of 10 s forced into the cluster simulation, 60 seeds kept all invariants in 3,720 windows. The horizon ended
+early in 71 windows of six runs, all with buffers of 96 KiB. Before the senders' timeouts applied within a horizon, it also
+did with large buffers in 7 of 16 runs with stalled, slow or dead senders.
+
+Two cases remain: a horizon that does not fit into the buffers or the run after a skip, and headers whose messages are
+never counted. For the first, senders would have to deliver headers ahead of their records, with a watermark of their own.
+For the second, the headers would have to be acknowledged as inputs.
+
 ## The size of a lost NetFlow v9 datagram
 
 | Seeds from 700,000 | Wrongly complete where full datagrams are lost, of 356 | Wrongly incomplete in all families |

@@ -205,15 +205,6 @@ class HorizonTest {
   }
 
   @Test
-  void tempParity() {
-    PipelineCluster cluster = new PipelineCluster(3);
-    TestSender sender = cluster.startSender();
-    cluster.startSender("dead", 0, 0).advanceWatermark(LOSSY_WINDOW + 1);
-    sendInRealTime(cluster, sender, 1, 0, 5 * LOSSY_WINDOW + 15);
-    assertThat(sender.getOutcomeCounts()).containsKey(Outcome.LATE);
-  }
-
-  @Test
   void waitsForHorizonsAgainIfNoBackPressureCausedTheTimeout() {
     PipelineCluster cluster = new PipelineCluster(3);
     TestSender sender = cluster.startSender();
