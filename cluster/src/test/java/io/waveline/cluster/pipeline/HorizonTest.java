@@ -227,7 +227,9 @@ class HorizonTest {
     cluster.waitUntil(sender::isResolved);
 
     assertThat(cluster.getWindowLine(LOSSY_WINDOW - 1).status()).isEqualTo(Status.COMPLETE);
-    assertThat(IntStream.range(LOSSY_WINDOW, LOSSY_WINDOW + lossyCount).mapToObj(cluster::getWindowLine))
+    assertThat(
+            IntStream.range(LOSSY_WINDOW, LOSSY_WINDOW + lossyCount)
+                .mapToObj(cluster::getWindowLine))
         .allMatch(line -> line.status() == Status.INCOMPLETE);
   }
 
@@ -242,7 +244,9 @@ class HorizonTest {
     assertLossIsMeasured(cluster, sender);
   }
 
-  /** The successor of the killed sender lacks the messages whose headers closed the lossy window. */
+  /**
+   * The successor of the killed sender lacks the messages whose headers closed the lossy window.
+   */
   @Test
   @ExpectedFailure(bug = "uncounted-headers", message = "digest of window")
   void hasTheOfflineDigestsIfTheMessagesOfAHorizonAreNeverCounted() {
@@ -304,7 +308,8 @@ class HorizonTest {
       boolean isLossy = rack % 3 == 0 && second >= 5 * LOSSY_WINDOW;
       int earlierLossCount = isLossy ? (second - 5 * LOSSY_WINDOW) / timerSeconds : 0;
       for (int offset = 0; offset < (isLossy ? FULL_SIZE : FLUSH_SIZE); offset += FULL_SIZE) {
-        long sequence = (long) FLUSH_SIZE * (second / timerSeconds) + EXCESS_SIZE * earlierLossCount + offset;
+        long sequence =
+            (long) FLUSH_SIZE * (second / timerSeconds) + EXCESS_SIZE * earlierLossCount + offset;
         sender.addMessage(
             TestFabric.createMessage(
                 rack, sequence, timeMs, Math.min(FULL_SIZE, FLUSH_SIZE - offset)));

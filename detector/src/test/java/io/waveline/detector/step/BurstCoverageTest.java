@@ -517,6 +517,13 @@ class BurstCoverageTest {
     statusIsRightWhenTheTrafficOfAllSwitchesVaries(Format.SFLOW, 120, 1_000, 0.3, 0, 16, 706);
   }
 
+  /** The cut in window 7 is found, but a later dip passes for another. */
+  @Test
+  @ExpectedFailure(bug = "final-4", message = "[14: 0.89")
+  void statusIsRightWhenBusySwitchesAreCutDuringARise() throws MalformedDatagramException {
+    statusIsRightWhenTheTrafficOfAllSwitchesVaries(Format.IPFIX, 300, 1_000, 0.3, 0, 12, 101);
+  }
+
   /** The traffic rises by chance in the second in which the export is cut. */
   @Test
   @ExpectedFailure(bug = "last-second-cut", message = "7: 1.0, true 0.89")

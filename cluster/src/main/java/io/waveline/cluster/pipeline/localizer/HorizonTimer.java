@@ -97,7 +97,9 @@ final class HorizonTimer {
     return isReached;
   }
 
-  /** Returns whether the oldest uncommitted window has waited for its horizon since the last tick. */
+  /**
+   * Returns whether the oldest uncommitted window has waited for its horizon since the last tick.
+   */
   boolean isOldestWindowWaiting() {
     return isOldestWindowWaiting;
   }

@@ -108,7 +108,9 @@ public final class SenderTracker {
 
     /** Returns whether it has stated that its input ends before {@code endMs}, and delivered it. */
     boolean lacksInput(long endMs) {
-      return liveWatermarkMs != NO_TIME && liveWatermarkMs >= watermarkMs && liveWatermarkMs < endMs;
+      return liveWatermarkMs != NO_TIME
+          && liveWatermarkMs >= watermarkMs
+          && liveWatermarkMs < endMs;
     }
 
     /** Returns whether the next attempt continues the timeouts; false for punctual senders. */
@@ -369,13 +371,17 @@ public final class SenderTracker {
 
   /** Returns whether a timeout for a silent or an unknown sender has time left. */
   boolean isAwaitingAbsentSender() {
-    return findDiscoveryLimitMs() != Long.MAX_VALUE || senders.values().stream()
-        .anyMatch(sender -> sender.isSilent() && sender.usedGraceMs < GRACE_PERIOD_MS);
+    return findDiscoveryLimitMs() != Long.MAX_VALUE
+        || senders.values().stream()
+            .anyMatch(sender -> sender.isSilent() && sender.usedGraceMs < GRACE_PERIOD_MS);
   }
 
-  /** Returns whether only senders without input for it hold back the window ending at {@code endMs}. */
+  /**
+   * Returns whether only senders without input for it hold back the window ending at {@code endMs}.
+   */
   boolean isAwaitingInput(long endMs) {
-    List<Sender> awaited = senders.values().stream().filter(sender -> sender.holdsBack(endMs)).toList();
+    List<Sender> awaited =
+        senders.values().stream().filter(sender -> sender.holdsBack(endMs)).toList();
     return !awaited.isEmpty() && awaited.stream().allMatch(sender -> sender.lacksInput(endMs));
   }
 

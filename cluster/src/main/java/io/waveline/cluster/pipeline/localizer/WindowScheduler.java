@@ -219,7 +219,8 @@ public final class WindowScheduler {
   public List<SenderDelay> listSenderDelays() {
     Set<String> unloggedIds = senders.listRegisteredIds();
     state.getSenders().stream().map(SenderTracker::parseSenderId).forEach(unloggedIds::remove);
-    return Stream.of(senders.listSenderDelays().stream(), routeFeeds.listDelays(), horizons.listDelays())
+    return Stream.of(
+            senders.listSenderDelays().stream(), routeFeeds.listDelays(), horizons.listDelays())
         .flatMap(delays -> delays)
         .filter(delay -> !unloggedIds.contains(delay.senderId()))
         .toList();
