@@ -1,4 +1,4 @@
-# A host link loses packets before, during and after an incast. Expected: its alarm stays open.
+# A host link loses packets before, during and after an incast. Expected: its confirmed advisory stays open.
 version: 1
 forbidden_errors: [false_alarm, miss, unconfirmed, no_core_alarm, life_cycle]
 duration_s: 270

@@ -45,7 +45,7 @@ final class Advisory {
   boolean isOpen;
 
   /** Whether it was last raised as confirmed. It stays so until it ends or its subject changes. */
-  private boolean isConfirmed;
+  boolean isConfirmed;
 
   private Recovery recovery;
   private long onsetMs;
@@ -58,6 +58,9 @@ final class Advisory {
   private int proposalCount;
   private int unsupportedWindowCount;
   private int idleWindowCount;
+
+  /** The remaining windows in which the sample can hold the flows of a past congestion. */
+  private int graceWindowCount;
 
   Advisory(Proposal proposal) {
     this(
@@ -155,6 +158,10 @@ final class Advisory {
       boolean hasOtherCause,
       boolean isHidden,
       Observation observation) {
+    graceWindowCount =
+        (isConfirmed && evidence != null && evidence.candidate.isCongested())
+            ? MAX_UNSUPPORTED_WINDOWS
+            : Math.max(0, graceWindowCount - 1);
     if (isOpen && isUnobservable(evidence, observation)) {
       unsupportedWindowCount = 1;
       return null;
@@ -171,7 +178,7 @@ final class Advisory {
       return AdvisoryReason.RECOVERED;
     }
     if (reason != null
-        || (unsupportedWindowCount > MAX_UNSUPPORTED_WINDOWS && (hasOtherCause || !isOpen))) {
+        || (unsupportedWindowCount > MAX_UNSUPPORTED_WINDOWS && graceWindowCount == 0 && (hasOtherCause || !isOpen))) {
       return AdvisoryReason.RELOCALIZED;
     }
     idleWindowCount =
@@ -217,7 +224,8 @@ final class Advisory {
         .writeVarLong(proposalCount)
         .writeVarLong(unsupportedWindowCount)
         .writeVarLong(idleWindowCount)
-        .writeBoolean(isConfirmed);
+        .writeBoolean(isConfirmed)
+        .writeVarLong(graceWindowCount);
   }
 
   static Advisory readFrom(BinaryReader reader, int version) {
@@ -235,6 +243,7 @@ final class Advisory {
     advisory.unsupportedWindowCount = reader.readVarInt();
     advisory.idleWindowCount = reader.readVarInt();
     advisory.isConfirmed = version > 2 && reader.readBoolean();
+    advisory.graceWindowCount = version > 2 ? reader.readVarInt() : 0;
     return advisory;
   }
 }

@@ -6,10 +6,13 @@ import io.waveline.simulator.scenario.Effect;
 import io.waveline.simulator.scenario.Event;
 import io.waveline.window.verdict.AdvisoryCause;
 import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.AdvisoryReason;
 import io.waveline.window.verdict.AlarmEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ final class AdvisoryLog {
   private final GroundTruth truth;
   private final EventAttribution attribution;
   private final List<AdvisoryEvent> raised = new ArrayList<>();
+  private final Map<String, AdvisoryEvent> supersessionById = new HashMap<>();
 
   AdvisoryLog(Simulation simulation, GroundTruth truth, EventAttribution attribution) {
     this.simulation = simulation;
@@ -27,7 +31,30 @@ final class AdvisoryLog {
   }
 
   void addEvents(List<AdvisoryEvent> events) {
-    events.stream().filter(event -> event.type() == AlarmEvent.Type.RAISED).forEach(raised::add);
+    for (AdvisoryEvent event : events) {
+      if (event.type() == AlarmEvent.Type.RAISED) {
+        raised.add(event);
+      } else {
+        supersessionById.put(event.id(), event);
+      }
+    }
+  }
+
+  /** Counts the fault's confirmed advisories that ended while it lasted, without alarm or drain. */
+  int countPrematureCloses(PlacedEvent fault) {
+    return (int)
+        raised.stream()
+            .filter(AdvisoryEvent::raisesConfirmedAdvisory)
+            .filter(event -> event.links().equals(List.of(fault.getLinkId())))
+            .filter(event -> event.window().endMs() > fault.getStartMs())
+            .map(event -> supersessionById.get(event.id()))
+            .filter(
+                end ->
+                    end != null
+                        && end.window().endMs() < fault.getEndMs()
+                        && end.reason() != AdvisoryReason.ALARMED
+                        && end.reason() != AdvisoryReason.DRAINED)
+            .count();
   }
 
   /** Returns the delay of the first {@code suspected_fault} of exactly the fault's link. */

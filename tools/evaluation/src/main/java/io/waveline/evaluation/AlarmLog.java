@@ -115,7 +115,7 @@ final class AlarmLog {
         null);
   }
 
-  RunResult.Behavior judgeBehavior() {
+  RunResult.Behavior judgeBehavior(AdvisoryLog advisoryLog) {
     List<PlacedEvent> linkFaults =
         simulation.getFaults().stream().filter(fault -> !isSwitchFailure(fault)).toList();
     int prematureCloses = 0;
@@ -132,6 +132,7 @@ final class AlarmLog {
                       alarm ->
                           alarm.closedMs < fault.getEndMs() && alarm.reason != AlarmReason.DRAINED)
                   .count();
+      prematureCloses += advisoryLog.countPrematureCloses(fault);
       repeatedAlarms += Math.max(0, own.size() - 1 - ownDrains.size());
       for (Drain drain : ownDrains) {
         if (drain.endMs + MIN_UNREPAIRED_MS
