@@ -18,6 +18,7 @@ was therefore a fault, and each set of unseen kinds added false alarms and then 
   because they depend on the impairment.
 - **Time in which other links shared the impairment does not count for persistence.** The ports of a switch recover one by one, and the last one
   looked like a lasting blackhole. Outages over 45 s apart are separate events.
+- **The third separate event is lasting.** With the previous rule alone, a link that was slow for 10 s in every minute never got an alarm.
 - **The queue test is wider than the prototype's**, which gave an alarm to 57 of 98 clear faults between switches in the calibration. It also passes impairments that no queue
   has, if all flows have them: timeouts on over 5% of single packets, the delay of over 300 MB, and a ceiling at which the load would leave 50 records.
 

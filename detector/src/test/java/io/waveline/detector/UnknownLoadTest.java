@@ -4,6 +4,7 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static io.waveline.detector.TestFabric.HOSTS_PER_RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.common.IpAddress;
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.fabric.SamplingMode;
@@ -241,6 +242,14 @@ class UnknownLoadTest {
 
     assertThat(fabric.listAlarmChanges()).as("alarms of a full link").isEmpty();
     assertSuspectedFault(UPLINK);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "false-confirmations", message = "confirmed advisories of a full link")
+  void confirmsNoCongestionOfAUsuallyBusyLink() {
+    slowUsuallyBusyLink();
+
+    assertThat(fabric.listConfirmedLinks()).as("confirmed advisories of a full link").isEmpty();
   }
 
   /** The records are those of the previous test. */
