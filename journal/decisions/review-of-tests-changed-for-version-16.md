@@ -15,7 +15,7 @@ The rule: a test that expected an alarm which the design no longer raises must e
 | `false_alarm` in the scenarios | It ignores confirmed advisories. The 74 runs had five false ones, three of them for `offload_regression` | Left |
 | `bench` | It accepts a confirmed advisory on any link, also where the design demands an alarm | Left. Its report says which named the fault |
 | `SuspectedFaultTest.raisesNoAlarmWhileTheRecordsOfTheLoadMayBeInSkippedWindows` | Unchanged, but its advisory is now confirmed while the load is unknown | Left. The link is faulty, and the policy calls an unreliable load ambiguous |
-| `FailingSwitchesTest.confirmsAMilderFaultOnTheOnlyUplinkThatAvoidsALossySpine`, `EvidenceRetentionTest`, `OtherEventsTest`, and mild deficits in `SwitchAttributionTest` | Faults between switches went from an alarm to a confirmed advisory | They follow the rule, and are part of the missed share of 75% |
+| `FailingSwitchesTest.confirmsAMilderFaultOnTheOnlyUplinkThatAvoidsALossySpine`, `EvidenceRetentionTest`, `OtherEventsTest`, the delay in `EvaluationTest`, and mild deficits in `SwitchAttributionTest` | Faults between switches went from an alarm to a confirmed advisory | They follow the rule, and are part of the missed share of 75% |
 
 ## As strict as before
 
