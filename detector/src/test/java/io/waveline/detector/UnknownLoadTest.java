@@ -4,8 +4,8 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static io.waveline.detector.TestFabric.HOSTS_PER_RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.flow.FlowMessageWriter;

@@ -178,7 +178,9 @@ final class Advisory {
       return AdvisoryReason.RECOVERED;
     }
     if (reason != null
-        || (unsupportedWindowCount > MAX_UNSUPPORTED_WINDOWS && graceWindowCount == 0 && (hasOtherCause || !isOpen))) {
+        || (unsupportedWindowCount > MAX_UNSUPPORTED_WINDOWS
+            && graceWindowCount == 0
+            && (hasOtherCause || !isOpen))) {
       return AdvisoryReason.RELOCALIZED;
     }
     idleWindowCount =

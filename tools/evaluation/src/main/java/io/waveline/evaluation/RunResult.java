@@ -314,7 +314,8 @@ public record RunResult(
   /**
    * What happened to alarms after they were raised, and to failing switches.
    *
-   * @param prematureCloses alarms and confirmed advisories superseded as recovered or relocalized while their fault lasted
+   * @param prematureCloses alarms and confirmed advisories superseded as recovered or relocalized
+   *     while their fault lasted
    * @param repeatedAlarms further alarms for a fault that was named and not drained
    * @param staleAlarms alarms still open two minutes after their fault and any drain had ended
    * @param unrepairedReturns drained links that came back with a minute or more of their fault left
