@@ -97,7 +97,8 @@ did with large buffers in 7 of 16 runs with stalled, slow or dead senders.
 
 Two cases remain: a horizon that does not fit into the buffers or the run after a skip, and headers whose messages are
 never counted. For the first, senders would have to deliver headers ahead of their records, with a watermark of their own.
-For the second, the headers would have to be acknowledged as inputs.
+For the second, the headers would have to be acknowledged as inputs. It has a converse, which one of 24 seeds
+with upgrades, kills and dying senders found: a new attempt reopens the sealed windows, and counts a sender that has returned.
 
 ## The size of a lost NetFlow v9 datagram
 

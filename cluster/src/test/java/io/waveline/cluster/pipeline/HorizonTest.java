@@ -151,6 +151,17 @@ class HorizonTest {
   @ParameterizedTest
   @ValueSource(ints = {12, 16})
   void hasTheOfflineDigestsIfAnExpiredSenderReturns(int pauseSeconds) {
+    assertOfflineDigestsAfterAnExpiry(pauseSeconds, /* hasFailover= */ false);
+  }
+
+  /** The next attempt reopens the sealed windows. */
+  @Test
+  @ExpectedFailure(bug = "uncounted-headers", message = "digest of window 8")
+  void hasTheOfflineDigestsIfAnExpiredSenderReturnsAfterAFailover() {
+    assertOfflineDigestsAfterAnExpiry(12, /* hasFailover= */ true);
+  }
+
+  private static void assertOfflineDigestsAfterAnExpiry(int pauseSeconds, boolean hasFailover) {
     PipelineCluster cluster = new PipelineCluster(3);
     TestSender paused = cluster.startSender("paused", 0, 0);
     TestSender other = cluster.startSender();
@@ -160,6 +171,9 @@ class HorizonTest {
       if (second == pauseSecond) {
         cluster.simulation.getMachine("paused").pause();
       } else if (second == pauseSecond + pauseSeconds) {
+        if (hasFailover) {
+          restartLocalizer(cluster);
+        }
         cluster.simulation.getMachine("paused").resume();
         IntStream.range(pauseSecond, second).forEach(missed -> sendSecond(paused, 10, missed));
       }
