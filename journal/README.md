@@ -9,19 +9,24 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Further controls for the alarm policy](decisions/alarm-controls.md)
 - [Alarm delivery and the console](decisions/alarm-delivery.md)
 - [Alarms by signature](decisions/alarm-policy.md)
+- [Alarms from positive tests](decisions/alarms-from-positive-tests.md)
 - [Analysis versions](decisions/analysis-versions.md)
 - [The speed of `analyze`](decisions/analyze-speed.md)
 - [A budget for attribution](decisions/attribution-budget.md)
 - [Attribution by mechanism](decisions/attribution.md)
+- [The backlog on a redundant fabric](decisions/backlog-on-redundant-fabrics.md)
 - [Skipping the oldest part of a backlog](decisions/backlog.md)
 - [Backup, restore and mutes](decisions/backup-and-mutes.md)
 - [Baseline: the first commit that worked end to end](decisions/baseline.md)
 - [The black-box checker](decisions/black-box-checker.md)
 - [Moving and deleting blobs](decisions/blobs.md)
+- [Drains cost a bounded time, and requests none of a window's](decisions/bounded-drain-work.md)
+- [Bounded inference](decisions/bounded-inference.md)
 - [Bundles and hosts with several links](decisions/bundles-and-multihomed-hosts.md)
 - [Tests of the missed capacity](decisions/capacity-tests.md)
 - [Choosing among causes](decisions/cause-selection.md)
 - [Review of the checks that changed since d35e9d7](decisions/changed-checks.md)
+- [Port counters are checked before any rule reads them](decisions/checked-port-counters.md)
 - [Simulating the whole cluster](decisions/cluster-simulation.md)
 - [The record loop, fourth round](decisions/column-unpacking.md)
 - [The cost of compilation in `analyze`](decisions/compilation-cost.md)
@@ -29,6 +34,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Misses and false alarms on links between switches](decisions/core-links.md)
 - [What the fixes cost in analysis time](decisions/cost-of-fixes.md)
 - [The cost of a record, sixth round](decisions/cost-per-record.md)
+- [Coverage is measured up to a horizon](decisions/coverage-horizon.md)
 - [Estimating coverage](decisions/coverage.md)
 - [The path from UDP to the workers](decisions/data-path.md)
 - [Decoding speed](decisions/decode-speed.md)
@@ -40,7 +46,9 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Stages of the detector without a package cycle](decisions/detector-stages.md)
 - [Empty, old and corrupt disks](decisions/disk-fencing.md)
 - [Granting and verifying drains](decisions/drain-grants.md)
+- [Removing an input gains no grant](decisions/drain-inputs.md)
 - [A drain is safe only with proof](decisions/drain-proof.md)
+- [Only a statement advances a drain](decisions/drain-states.md)
 - [Accuracy figures of earlier versions](decisions/earlier-accuracy-figures.md)
 - [In a tie between analyzers' clocks, the earlier one counts](decisions/earlier-clock-in-a-tie.md)
 - [Records per CPU-second, third round](decisions/efficiency.md)
@@ -65,9 +73,11 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Importing the inventory](decisions/inventory-import.md)
 - [JVM options for nodes, relays and batch commands](decisions/jvm-options.md)
 - [Reading export from Kafka](decisions/kafka-connector.md)
+- [Kafka: the broker's append time bounds the watermark](decisions/kafka-one-clock.md)
 - [The lagged model, and work on arrival](decisions/lagged-model.md)
 - [Reported losses on the way to the cluster that are intended](decisions/limits-of-delivery.md)
 - [Reported limits of inputs, states and credentials](decisions/limits-of-inputs.md)
+- [Link partitions, sparse tables and deferred learning](decisions/link-partitions.md)
 - [`routes derive --live` begins with snapshots](decisions/live-derivation.md)
 - [The load generator](decisions/load-generator.md)
 - [The localizer's fixed cost, and what sharding by pod would gain](decisions/localizer-cost.md)
@@ -85,6 +95,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A doubtful template decodes nothing](decisions/outdated-templates.md)
 - [Overload: sample, then skip windows in runs](decisions/overload.md)
 - [Faults under packet sampling](decisions/packet-sampling.md)
+- [The frame of a partitioned step](decisions/partition-frame.md)
 - [Windows that stop the cluster](decisions/poison-windows.md)
 - [Port counters from Prometheus](decisions/polled-counters.md)
 - [The promises of the manual, against those of d35e9d7](decisions/promises-after-the-redesign.md)
@@ -93,8 +104,11 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A lab of real TCP](decisions/real-tcp-lab.md)
 - [The record loop, fifth round](decisions/record-loop-limits.md)
 - [The record loop and the trace sample](decisions/record-loop.md)
+- [The redundant fabric at full size](decisions/redundant-fabric-at-full-size.md)
 - [The relay](decisions/relay.md)
 - [A restore supersedes the events that it lost](decisions/restore-event.md)
+- [Review of the drain, coverage, partition and input tests that changed for analysis version 16](decisions/review-of-other-tests-changed-for-version-16.md)
+- [Review of the alarm tests that changed for analysis version 16](decisions/review-of-tests-changed-for-version-16.md)
 - [Known limits of route feeds and capacity](decisions/route-and-capacity-limits.md)
 - [How the route connector knows that its routes are current](decisions/route-connector.md)
 - [Deriving routes from the topology](decisions/route-derivation.md)
@@ -112,6 +126,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Runs on separate machines](decisions/separate-machines.md)
 - [Seven days of link states](decisions/seven-day-archive.md)
 - [sFlow leases](decisions/sflow-leases.md)
+- [The sFlow history in the count query](decisions/sflow-query.md)
 - [Naming faults from sFlow samples](decisions/sflow-samples.md)
 - [Placing shards](decisions/shard-placement.md)
 - [Sharing the fits of alternatives](decisions/shared-alternative-fits.md)
@@ -120,6 +135,8 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Stalls with a majority reachable](decisions/site-links.md)
 - [Copies within a site](decisions/site-local-copies.md)
 - [Telling a slow service from a host's link](decisions/slow-service-or-fault.md)
+- [Slow work or a slow node](decisions/slow-work-or-slow-node.md)
+- [Stage times in the product](decisions/stage-times.md)
 - [Stalled flows: a blocked link, or the host](decisions/stalled-flows.md)
 - [Analysis on arrival, on separate machines](decisions/streaming-cluster.md)
 - [Delay and recovery in a surge](decisions/surge-recovery.md)
