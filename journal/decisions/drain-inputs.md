@@ -41,12 +41,40 @@ first run, 5 of 12 seeds gained grants. Most were estimates that moved from 81% 
 For six removals the test therefore accepts a gained grant whose true load stays within 85%, or within 100% beside a blackhole.
 Silent exporters, removed exporters and missing counters must gain nothing.
 
-Two sets of 36 fresh seeds, with three removals each, had 3 and 4 violations. Three led to the fixes above. These four remain:
+Two sets of 36 fresh seeds, with three removals each, had 3 and 4 violations. Three led to the fixes above. The next section treats these four:
 
 | Seeds | Removal | Cause |
 | --- | --- | --- |
 | 82019, 84019, 84035 | Host addresses, or history, during a blackhole | The load is learned anew while the blackhole suppresses it. It is 72 to 80% at present, and over 100% once that ends |
 | 84026 | Host addresses | A host receives more at an outside address than its share of the replies. The true load after the drain is 87% |
+
+## The last three known issues
+
+**outside-host is fixed, and the cause above was a wrong guess.** Seed 84026 granted the drain in one sampled window, the eighth after
+the change of address. The history records a host only while it bursts or has outside traffic, and took its other windows for idle. Its
+mean spans at least 12 windows, so it was too low while the cables' baselines decayed. The unrecorded windows of such a host now have the
+sum of those baselines.
+
+**relearned-load is narrower.** In seed 84019 the granted bundle was at 72% by the estimate and at 113% in truth. The alarm had
+survived the loss of the history, so the uplinks of its rack were unknown, but the other links that carry that rack's traffic were not.
+The hosts of such a rack now count toward the 5% of unobserved hosts that hide all loads. With both changes, 82019, 84019 and 84035 gain
+no grant without their history or without host addresses.
+
+| Remaining case | Option | Obstacle |
+| --- | --- | --- |
+| A cluster starts during the blackhole | The rule above | The windows before the alarm count as healthy, so the rack has a baseline. `startingDuringABlackholeGainsNoGrant` still fails |
+| | Discard a baseline that began shortly before an alarm | Not built. It also refuses the drain of a fault that begins just after the start, which `DrainLoadsTest` expects to be safe after 12 healthy windows. It needs the fault's onset, compared with the start of the history |
+| A smaller rack, or a fault above the racks | Any fault without a baseline hides all loads | Not built. A large fabric may always have an open alarm, and would then grant nothing after a loss of the history |
+
+**feeds-2 stays.** A wait of 24 windows, only for exporters whose records show no active timeout, was built and removed. It failed four
+other cases in the detector's tests; `DrainObserverTest` and the cluster's tests were not run to the end.
+
+- `awaitsTheActiveTimeoutThatRecordsShow` expects a safe drain in window 18 of a fabric without long flows. Until its first burst, the rack
+  of feeds-2 sends the same records, so no rule passes both tests.
+- Three cases of `WrongInputsTest` get the wait as their reason, instead of the unverified order of next hops.
+
+A fabric with only short flows never shows its timeout, so it always has the longest wait, and clients that give up at 105 s get no
+answer. Telling the two apart needs another input: the active timeout from an options record or from the inventory.
 
 ## Safe requests that are granted
 

@@ -103,15 +103,24 @@ final class MissingInputPropertyTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "relearned-load", message = "seed 84019 without HISTORY")
   void losingTheHistoryDuringABlackholeGainsNoGrant() {
     assertNoGainedGrant(84_019, Removal.HISTORY);
   }
 
   @Test
-  @ExpectedFailure(bug = "outside-host", message = "seed 84026 without HOST_ADDRESSES")
   void movingAHostToAnOutsideAddressGainsNoGrant() {
     assertNoGainedGrant(84_026, Removal.HOST_ADDRESSES);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "relearned-load", message = "grants without a healthy window")
+  void startingDuringABlackholeGainsNoGrant() {
+    Set<String> expectedCables = listGrants(84_019, Removal.NOTHING).keySet();
+    GRANT_COUNT.addAndGet(expectedCables.size());
+
+    assertThat(listGrants(84_019, Removal.NOTHING, /* healthyWindowCount= */ 0).keySet())
+        .as("grants without a healthy window")
+        .isSubsetOf(expectedCables);
   }
 
   private static void assertNoGainedGrant(int seed, Removal removal) {
@@ -123,8 +132,12 @@ final class MissingInputPropertyTest {
         .isSubsetOf(expectedCables);
   }
 
-  /** Returns the reason for each cable that some window after the removal would grant. */
   private static Map<String, String> listGrants(int seed, Removal removal) {
+    return listGrants(seed, removal, WARM_UP_WINDOW_COUNT);
+  }
+
+  /** Returns the reason for each cable that some window after the removal would grant. */
+  private static Map<String, String> listGrants(int seed, Removal removal, int healthyWindowCount) {
     Random random = new Random(new Random(seed).nextLong());
     RandomFabric fabric = new RandomFabric(random, random.nextDouble(0.45, 0.7));
     DrainRun run =
@@ -145,7 +158,7 @@ final class MissingInputPropertyTest {
       run.downCables.add(faultyCable);
     }
     run.updateRoutes();
-    run.runWindows(WARM_UP_WINDOW_COUNT);
+    run.runWindows(healthyWindowCount);
     if (seed % 4 == 3) {
       run.blackhole = faultyCable;
       run.runWindows(10);
@@ -198,7 +211,7 @@ final class MissingInputPropertyTest {
         reasonByCable.putAll(run.listSafeCables());
       }
     }
-    if (!EXACT_REMOVALS.contains(removal)) {
+    if (!EXACT_REMOVALS.contains(removal) || healthyWindowCount == 0) {
       fabric.cables.stream()
           .filter(cable -> reasonByCable.containsKey(cable.id()))
           .filter(cable -> run.blackhole == null || cable.trunk() != run.blackhole.trunk())

@@ -12,6 +12,7 @@ import java.util.Map;
  * window upward and downward, and then the baseline upward and downward.
  *
  * @param observedCounts by switch whose {@link RecentLoads#countObservedWindow} is not full
+ * @param racksWithoutBaseline the racks whose uplinks were only observed during a fault
  * @param rows the links above the racks, and those of the listed and the busiest racks
  * @param requestedRows those of {@link LoadRequest#requestedRacks}
  * @param rackBytes the pathless load of the racks of both kinds of rows
@@ -21,6 +22,7 @@ import java.util.Map;
  */
 record PodLoads(
     Map<Integer, Integer> observedCounts,
+    int[] racksWithoutBaseline,
     List<Row> rows,
     List<Row> requestedRows,
     Map<Integer, float[]> rackBytes,
@@ -49,6 +51,7 @@ record PodLoads(
     writer.writeList(
         observedCounts.entrySet(),
         (entry, _) -> writer.writeVarLong(entry.getKey()).writeVarLong(entry.getValue()));
+    Codecs.writeInts(writer, racksWithoutBaseline);
     writer.writeList(rows, Row::writeTo).writeList(requestedRows, Row::writeTo);
     for (Map<Integer, float[]> bytesBySwitch : List.of(rackBytes, upperBytes)) {
       writer.writeList(
@@ -62,6 +65,7 @@ record PodLoads(
   static PodLoads readFrom(BinaryReader reader) {
     return new PodLoads(
         RangeIndex.readMap(reader, BinaryReader::readVarInt),
+        Codecs.readInts(reader),
         reader.readList(Row::readFrom),
         reader.readList(Row::readFrom),
         RangeIndex.readMap(reader, PodLoads::readColumns),

@@ -112,6 +112,7 @@ final class PodScan {
     requestedLinks.andNot(links);
     return new PodLoads(
         observedCounts,
+        traced.listRacksWithoutBaseline(),
         links.stream().mapToObj(traced::createRow).toList(),
         requestedLinks.stream().mapToObj(traced::createRow).toList(),
         rackBytes,

@@ -259,6 +259,16 @@ public final class RecentLoads {
     rates[direction] = (short) Math.max(rates[direction], encodeRate(gbps));
   }
 
+  /** Sets {@code gbps} as the rate of {@code host} in each window that has recorded none. */
+  void fillUnrecordedWindows(int host, int direction, double gbps) {
+    short[] rates = getRates(host);
+    for (int index = direction; index < rates.length; index += 2) {
+      if (rates[index] == 0) {
+        rates[index] = encodeRate(gbps);
+      }
+    }
+  }
+
   private static short encodeRate(double gbps) {
     return Float.floatToFloat16((float) Math.clamp(gbps, 0, 65_000));
   }

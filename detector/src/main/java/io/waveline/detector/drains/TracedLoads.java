@@ -97,6 +97,16 @@ final class TracedLoads {
     }
   }
 
+  /** Returns the racks whose uplinks were only observed while a fault may have suppressed them. */
+  int[] listRacksWithoutBaseline() {
+    return linksWithoutBaseline.stream()
+        .filter(request.suppressedLinks()::get)
+        .map(link -> topology.getSourceDevice(2 * link))
+        .filter(device -> topology.getTier(device) == 1)
+        .distinct()
+        .toArray();
+  }
+
   private int countMembers(int directedLink) {
     return topology.getBundles().expandLink(directedLink).length;
   }
@@ -112,6 +122,12 @@ final class TracedLoads {
               topology.getSourceDevice(2 * cable),
               link & 1,
               (sumHostBytes(link, this::extrapolateBytes) + outsideBytes) / BYTES_PER_GBPS);
+        }
+        if (outsideBytes > MIN_OUTSIDE_UTILIZATION * getCapacityBytes(cable)) {
+          history.fillUnrecordedWindows(
+              topology.getSourceDevice(2 * cable),
+              link & 1,
+              sumHostBytes(link, this::getMeanBytes) / BYTES_PER_GBPS);
         }
       }
     }

@@ -74,11 +74,18 @@ final class UnobservedLoad {
     this.observation = observation;
     topology = observation.getTopology();
     layout = FabricLayout.of(topology);
+    // A fault suppresses the traffic of a rack's hosts on the links of their peers too.
+    BitSet racksWithoutBaseline = new BitSet();
+    pods.forEach(
+        pod -> Arrays.stream(pod.racksWithoutBaseline()).forEach(racksWithoutBaseline::set));
     // The traffic of a rack with unknown routes is only assumed to spread evenly.
     unreported =
         new HiddenLoad(
             findUnreportedSwitches(),
-            rack -> isSilent(rack) || observation.context().routing().hasUnknownRoute(rack));
+            rack ->
+                isSilent(rack)
+                    || racksWithoutBaseline.get(rack)
+                    || observation.context().routing().hasUnknownRoute(rack));
     unexported = new HiddenLoad(findAwaitedSwitches(pods), _ -> false);
   }
 
