@@ -323,7 +323,9 @@ class HorizonTest {
       int earlierLossCount = isLossy ? (second - 5 * LOSSY_WINDOW) / timerSeconds : 0;
       for (int offset = 0; offset < (isLossy ? FULL_SIZE : FLUSH_SIZE); offset += FULL_SIZE) {
         long sequence =
-            (long) FLUSH_SIZE * (second / timerSeconds) + EXCESS_SIZE * earlierLossCount + offset;
+            (long) FLUSH_SIZE * (second / timerSeconds)
+                + (long) EXCESS_SIZE * earlierLossCount
+                + offset;
         sender.addMessage(
             TestFabric.createMessage(
                 rack, sequence, timeMs, Math.min(FULL_SIZE, FLUSH_SIZE - offset)));
