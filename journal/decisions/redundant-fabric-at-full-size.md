@@ -46,6 +46,20 @@ The limit is five round trips of 70 ms, plus the localizer's CPU time divided ov
 | Host fault, by alarm | 41 s | 48 s |
 | Localizers replaced; rebalancings | 0; 2 | 0; 1 |
 
+## Three analyzers at 1M records/s
+
+`bench` ran the same fabric with `--set export.records_per_host_second=5 --surge 120 80 3` and seed 9710012, on three local analyzers with heaps of 12 GiB and 32 otherwise idle cores. The two commits alternated.
+The target is a median delay of 2 s and a p99 of 5 s in both phases, and **no run met it**.
+
+| Run | e9d04f72 | f07881f6 |
+| --- | --- | --- |
+| 1 | No report within 330 s | p50 3.4 s, p99 6.4 s; counts and faults correct |
+| 2 | The same | **No report.** Publication stopped about 200 s in, and two analyzers refused connections at the end |
+| 3 | The same | p50 5.5 s, p99 7.6 s; counts and faults correct |
+
+The second run kept no logs of the analyzers, so its cause is unknown. The output may show the timeout's own shutdown, but that does not explain the 120 s without progress before it. A lack of heap is the first thing to check: at full size,
+analyzers reached 11.8 GiB of resident memory. On 16 cores of a loaded machine, a616d9a9 had a p50 of 27.5 s, with correct counts and faults.
+
 ## What stands in the way
 
 - **The partitions still run on the localizer's four cores.** Preparation, candidates, conclusion and encoding take 2.5 s in series, and 2.7 to 3.7 s in the surge, while most other cores wait. Reducers take the
