@@ -17,6 +17,9 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class PartitionLayout {
   public static final int DEFAULT_MAX_LINK_COUNT = 32_768;
 
+  /** An exporter's coverage, models and checkpoint take about the CPU time of this many links. */
+  private static final int LINKS_PER_EXPORTER_COST = 6;
+
   private static final Map<Topology, Map<Integer, PartitionLayout>> CACHE =
       Collections.synchronizedMap(new WeakHashMap<>());
 
@@ -69,6 +72,29 @@ public final class PartitionLayout {
     return CACHE
         .computeIfAbsent(topology, _ -> new ConcurrentHashMap<>())
         .computeIfAbsent(maxLinkCount, _ -> new PartitionLayout(topology, maxLinkCount));
+  }
+
+  /** A partition index counts the exporter partitions first, and then the link partitions. */
+  public int getPartitionCount() {
+    return getExporterPartitionCount() + getLinkPartitionCount();
+  }
+
+  public boolean isExporterPartition(int partition) {
+    return partition < getExporterPartitionCount();
+  }
+
+  /** Returns the topology's region count for the partition of the unknown exporters. */
+  public int getPartitionRegion(int partition) {
+    return isExporterPartition(partition)
+        ? partition
+        : getLinks(partition - getExporterPartitionCount()).region();
+  }
+
+  /** Returns the relative CPU time of {@code partition} in a window, in units of one link's. */
+  public int estimateCost(int partition) {
+    return isExporterPartition(partition)
+        ? LINKS_PER_EXPORTER_COST * getSwitches(partition).size()
+        : getLinks(partition - getExporterPartitionCount()).getLinkCount();
   }
 
   public List<LinkRange> getPods() {

@@ -117,6 +117,22 @@ public record CountSummary(
     return writers.stream().map(BinaryWriter::toByteArray).toList();
   }
 
+  /** Returns the sum of one link partition's results of {@link #splitRows}. */
+  public static byte[] mergeRowParts(List<byte[]> parts) {
+    List<BinaryReader> readers = parts.stream().map(BinaryReader::new).toList();
+    boolean hasOpaqueFlows = false;
+    for (BinaryReader reader : readers) {
+      hasOpaqueFlows |= reader.readBoolean();
+    }
+    BinaryWriter writer =
+        new BinaryWriter(parts.stream().mapToInt(part -> part.length).sum())
+            .writeBoolean(hasOpaqueFlows);
+    for (int rowSet = 0; rowSet < ROW_SET_COUNT; rowSet++) {
+      LinkRows.merge(readers, writer);
+    }
+    return writer.toByteArray();
+  }
+
   /** Advances past the row sets of the localizer's parts. */
   public static void skipEmptyRows(List<BinaryReader> readers) {
     for (int rowSet = 0; rowSet < ROW_SET_COUNT; rowSet++) {

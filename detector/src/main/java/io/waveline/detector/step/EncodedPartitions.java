@@ -1,9 +1,13 @@
 package io.waveline.detector.step;
 
 import io.waveline.common.ContentHash;
+import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Checkpoint.PartKind;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The encoded checkpoints of all partitions after a window, in partition order. */
@@ -11,10 +15,24 @@ public record EncodedPartitions(List<Part> exporters, List<Part> pods) {
   /** The checkpoint of one exporter partition or pod. */
   @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
   public record Part(byte[] bytes, ContentHash hash) {
-    static Part encode(Checkpoint checkpoint) {
-      byte[] bytes = checkpoint.encode();
+    static Part of(byte[] bytes) {
       return new Part(bytes, ContentHash.of(bytes));
     }
+  }
+
+  /** {@code states} has every partition of {@code layout}. */
+  public static EncodedPartitions of(PartitionLayout layout, Map<Integer, PartitionState> states) {
+    List<Part> parts =
+        IntStream.range(0, layout.getPartitionCount())
+            .mapToObj(
+                index ->
+                    Objects.requireNonNull(
+                        states.get(index), () -> "no state of partition " + index))
+            .flatMap(state -> state.parts().stream())
+            .toList();
+    int exporterCount = layout.getExporterPartitionCount();
+    return new EncodedPartitions(
+        parts.subList(0, exporterCount), parts.subList(exporterCount, parts.size()));
   }
 
   public List<ContentHash> listHashes() {

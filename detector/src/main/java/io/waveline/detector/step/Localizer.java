@@ -142,6 +142,16 @@ public final class Localizer {
     return detector.isDone();
   }
 
+  /** See {@link Detector#getMissCount}. */
+  public int getMissCount() {
+    return detector.getMissCount();
+  }
+
+  /** If false, {@link #createIdleVerdict} will be empty. Requires {@link Stage#COUNT}. */
+  public boolean mayBeIdle() {
+    return emptyWindowCount > IdleWindows.EMPTY_WINDOWS_BEFORE_IDLE && !context.hasNewTopology();
+  }
+
   public RejectedMessages getRejectedMessages() {
     return rejected;
   }
@@ -156,9 +166,7 @@ public final class Localizer {
    * then keep their previous checkpoints. Requires {@link #isDone}.
    */
   public Optional<Verdict> createIdleVerdict() {
-    return emptyWindowCount > IdleWindows.EMPTY_WINDOWS_BEFORE_IDLE
-            && detector.getDetection().alarmChanges().isEmpty()
-            && !context.hasNewTopology()
+    return mayBeIdle() && detector.getDetection().alarmChanges().isEmpty()
         ? Optional.of(createVerdict(IdleWindows.createLine(context.startMs())))
         : Optional.empty();
   }

@@ -6,9 +6,14 @@ import io.waveline.detector.DetectorSummaries;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.partition.PartitionMessages;
 import io.waveline.detector.partition.SummaryParts;
+import io.waveline.detector.rounds.CountSummary;
 import io.waveline.fabric.Topology;
+import io.waveline.window.Parallelism;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,19 +27,36 @@ public final class Summaries {
 
   /** Merges one or more answers or merged answers. Associative and commutative. */
   public static byte[] merge(List<byte[]> summaries) {
-    if (summaries.size() == 1) {
-      return summaries.getFirst();
+    return mergeWithInput(summaries, DetectorSummaries::merge);
+  }
+
+  /** Merges one or more parts for {@code partition}. Associative and commutative. */
+  public static byte[] mergeParts(PartitionLayout layout, int partition, List<byte[]> parts) {
+    if (layout.isExporterPartition(partition)) {
+      return mergeWithInput(
+          parts, (readers, writer) -> CountSummary.readStatistics(readers).writeTo(writer));
     }
-    List<BinaryReader> readers = summaries.stream().map(BinaryReader::new).toList();
-    InputSummary input = readInput(readers);
-    BinaryWriter writer =
-        new BinaryWriter(summaries.stream().mapToInt(summary -> summary.length).sum())
-            .writeBoolean(input != null);
-    if (input != null) {
-      input.writeTo(writer);
-    }
-    DetectorSummaries.merge(readers, writer);
-    return writer.toByteArray();
+    return parts.size() == 1 ? parts.getFirst() : CountSummary.mergeRowParts(parts);
+  }
+
+  /** Divides one or more answers by destination, and merges the parts of each destination. */
+  public static SummaryParts splitAnswers(
+      List<byte[]> answers, Topology topology, PartitionLayout layout, Parallelism parallelism) {
+    List<SummaryParts> summaries =
+        parallelism.mapElements(answers, answer -> split(answer, topology, layout));
+    return parallelism.combineResults(
+        () ->
+            parallelism
+                .mapElements(
+                    List.copyOf(SummaryParts.groupByPartition(summaries, layout).entrySet()),
+                    parts ->
+                        Map.entry(
+                            parts.getKey(), mergeParts(layout, parts.getKey(), parts.getValue())))
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        () -> merge(summaries.stream().map(SummaryParts::localizer).toList()),
+        (parts, localizerPart) ->
+            new SummaryParts(localizerPart, PartitionMessages.fromMap(layout, parts)));
   }
 
   /** Divides an answer or a merged answer by destination. The localizer's part can be merged. */
@@ -73,5 +95,22 @@ public final class Summaries {
       }
     }
     return inputs.isEmpty() ? null : InputSummary.merge(inputs);
+  }
+
+  private static byte[] mergeWithInput(
+      List<byte[]> summaries, BiConsumer<List<BinaryReader>, BinaryWriter> mergeRemainder) {
+    if (summaries.size() == 1) {
+      return summaries.getFirst();
+    }
+    List<BinaryReader> readers = summaries.stream().map(BinaryReader::new).toList();
+    InputSummary input = readInput(readers);
+    BinaryWriter writer =
+        new BinaryWriter(summaries.stream().mapToInt(summary -> summary.length).sum())
+            .writeBoolean(input != null);
+    if (input != null) {
+      input.writeTo(writer);
+    }
+    mergeRemainder.accept(readers, writer);
+    return writer.toByteArray();
   }
 }

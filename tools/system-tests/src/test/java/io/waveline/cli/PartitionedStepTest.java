@@ -111,6 +111,22 @@ class PartitionedStepTest {
     assertThat(divided.listAlarmChanges()).hasSize(1);
   }
 
+  /** Two owners send their parts to three hosts, which keep only encoded states between windows. */
+  @ParameterizedTest
+  @ValueSource(strings = {SINGLE_CABLES, REDUNDANT_CABLES})
+  void separateHostsGiveTheVerdictsOfOneProcess(String cabling) throws IOException {
+    Analysis expected = new Analysis(1);
+    SeparateHosts hosts = new SeparateHosts();
+    simulateFault(cabling)
+        .forEachWindow(
+            1,
+            (context, batches) -> {
+              expected.runStep(context, batches, WHOLE_REGION);
+              assertThat(hosts.runStep(context, batches)).isEqualTo(expected.verdicts.getLast());
+            });
+    assertThat(expected.listAlarmChanges()).hasSize(1);
+  }
+
   /** A joined checkpoint has the tables of the whole fabric, as those of the releases do. */
   @Test
   void aJoinedCheckpointGivesTheSameVerdicts() throws IOException {

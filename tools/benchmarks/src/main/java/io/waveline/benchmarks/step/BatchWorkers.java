@@ -37,6 +37,11 @@ public final class BatchWorkers {
 
   /** Returns the merged answers to {@code query}. */
   public byte[] answerQuery(byte[] query) {
-    return Summaries.merge(parallelism.mapElements(workers, worker -> worker.answer(query)));
+    return Summaries.merge(listAnswers(query));
+  }
+
+  /** Returns each worker's answer to {@code query}. */
+  public List<byte[]> listAnswers(byte[] query) {
+    return parallelism.mapElements(workers, worker -> worker.answer(query));
   }
 }
