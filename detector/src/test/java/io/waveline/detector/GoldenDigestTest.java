@@ -32,7 +32,8 @@ class GoldenDigestTest {
           Map.entry(13, "98667a9b58884f525e091acccea0a53b"),
           Map.entry(14, "f3bb4e1596c2eabdcf93dc3948ba25d2"),
           Map.entry(15, "245e749b87034950f31295d5be6d6c8d"),
-          Map.entry(16, "da641c8cf67679ca6aad2cb2cc2f57b4"));
+          Map.entry(16, "da641c8cf67679ca6aad2cb2cc2f57b4"),
+          Map.entry(17, "da641c8cf67679ca6aad2cb2cc2f57b4"));
 
   /** Of the verdicts without their digests, which a change of only the checkpoints keeps. */
   private static final String VERDICT_HASH = "1739a7c78a711110508903cbaad7d729";

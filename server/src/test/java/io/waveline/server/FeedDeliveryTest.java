@@ -13,6 +13,10 @@ import com.sun.net.httpserver.HttpServer;
 import io.waveline.common.Json;
 import io.waveline.common.testing.ExpectedFailure;
 import java.io.IOException;
+import io.waveline.window.verdict.AdvisoryCause;
+import io.waveline.window.verdict.AdvisoryChange;
+import io.waveline.window.verdict.AdvisoryReason;
+import io.waveline.window.verdict.Details;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -374,6 +378,71 @@ public class FeedDeliveryTest {
     } finally {
       alertmanager.destroyForcibly().waitFor();
     }
+  }
+
+  @Test
+  void firesAndResolvesAConfirmedAdvisoryAsACriticalAlertOfItsOwn() throws Exception {
+    String address = "127.0.0.1:" + TestCluster.findFreePorts(1).getFirst();
+    Process alertmanager = startAlertmanager(address);
+    try (TestCluster cluster = createCluster(address).start(0)) {
+      cluster.publishAdvisory(0, true);
+      waitUntil(() -> !listFiringEvents(cluster, address).isEmpty());
+      waitUntil(() -> listAdvisoryAlerts(cluster, address).equals(List.of("WavelineAdvisory warning A1")));
+
+      confirmAdvisory(cluster, 1);
+      waitUntil(() -> listAdvisoryAlerts(cluster, address).equals(List.of("WavelineImpairmentConfirmed critical A2")));
+
+      cluster.publishAdvisory(2, false);
+      waitUntil(() -> listAdvisoryAlerts(cluster, address).isEmpty());
+      // A resolution with other labels than its alert would be followed by a second one.
+      assertThat(cluster.send(HttpRequest.newBuilder(URI.create("http://" + address + "/metrics"))).body())
+          .contains("alerts_received_total{status=\"resolved\",version=\"v2\"} 2\n");
+    } finally {
+      alertmanager.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void sendsOnlyConfirmedAdvisoriesToAReceiverWithoutUnconfirmedOnes() throws Exception {
+    List<JsonNode> bodies = new CopyOnWriteArrayList<>();
+    HttpServer webhook = startRecordingServer(bodies);
+    String receivers =
+        "receivers: [{name: hook, type: webhook, monitoring: false, unconfirmed_advisories: false, url: 'http://127.0.0.1:%d/'}]"
+            .formatted(webhook.getAddress().getPort());
+    try (TestCluster cluster = new TestCluster(directory, 1, receivers).start(0)) {
+      cluster.publishAdvisory(0, true);
+      confirmAdvisory(cluster, 1);
+      cluster.publishAdvisory(2, false);
+      cluster.publishAdvisory(3, true);
+      waitUntil(() -> cluster.get("/metrics").body().contains("pending_events{receiver=\"hook\"} 0.0"));
+
+      assertThat(bodies.stream().flatMap(body -> body.path("advisories").valueStream()).distinct())
+          .map(event -> event.path("id").asString() + " " + event.path("type").asString())
+          .containsExactly("A2 raised", "A2 superseded");
+    } finally {
+      webhook.stop(0);
+    }
+  }
+
+  private static void confirmAdvisory(TestCluster cluster, int windowIndex) throws Exception {
+    List<String> links = List.of("edge1");
+    AdvisoryCause cause = AdvisoryCause.HOST_OR_LINK;
+    cluster.commitWindow(
+        windowIndex,
+        Details.NONE,
+        List.of(
+            AdvisoryChange.supersede(links, cause, AdvisoryReason.CONFIRMED, TestCluster.EVIDENCE),
+            AdvisoryChange.raise(links, cause, TestCluster.EVIDENCE).withConfirmation(true)));
+  }
+
+  private static List<String> listAdvisoryAlerts(TestCluster cluster, String address) throws Exception {
+    return Json.MAPPER
+        .readTree(cluster.send(HttpRequest.newBuilder(URI.create("http://" + address + "/api/v2/alerts"))).body())
+        .valueStream()
+        .map(alert -> alert.path("labels"))
+        .filter(labels -> labels.has("advisory"))
+        .map(labels -> String.join(" ", labels.path("alertname").asString(), labels.path("severity").asString(), labels.path("advisory").asString()))
+        .toList();
   }
 
   @Test

@@ -85,7 +85,7 @@ public final class TestCluster implements AutoCloseable {
       new AtomicInteger(ThreadLocalRandom.current().nextInt(14_000, 22_000));
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final Evidence EVIDENCE = new Evidence(100, 20, 1.5);
+  static final Evidence EVIDENCE = new Evidence(100, 20, 1.5);
 
   long firstWindowMs = FIRST_WINDOW_MS;
 

@@ -30,7 +30,7 @@ public record AnalysisSettings(
   /**
    * The version of the analysis rules, which changes whenever verdicts do. Every digest covers it.
    */
-  public static final int ANALYSIS_VERSION = 16;
+  public static final int ANALYSIS_VERSION = 17;
 
   /** The version of the settings' encoding, which is part of the control log. */
   private static final int FORMAT_VERSION = 3;

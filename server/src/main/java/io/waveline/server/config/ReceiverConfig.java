@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param authorizationFile holds the value of the Authorization header
  * @param consoleUrl where operators reach the console; by default the sending node's own address
  * @param advisories whether advisories are sent too; true by default
+ * @param unconfirmedAdvisories whether those include the unconfirmed ones; true by default
  * @param monitoring whether changes of the monitoring status are sent too; true by default
  * @param drains whether a webhook gets the changes of drains; false by default
  */
@@ -22,6 +23,7 @@ public record ReceiverConfig(
     @Nullable String authorizationFile,
     @Nullable URI consoleUrl,
     @Nullable Boolean advisories,
+    @Nullable Boolean unconfirmedAdvisories,
     @Nullable Boolean monitoring,
     @Nullable Boolean drains) {
   /** The protocol that the receiver speaks. */

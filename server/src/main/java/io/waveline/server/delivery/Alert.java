@@ -43,7 +43,9 @@ record Alert(
   private static final Duration CLOCK_MARGIN = Duration.ofSeconds(1);
 
   static final String ALARM_NAME = "WavelineLinkDegraded";
-  static final String ADVISORY_NAME = "WavelineAdvisory";
+  private static final String UNCONFIRMED_NAME = "WavelineAdvisory";
+  private static final String CONFIRMED_NAME = "WavelineImpairmentConfirmed";
+  static final List<String> ADVISORY_NAMES = List.of(UNCONFIRMED_NAME, CONFIRMED_NAME);
   static final String MONITORING_NAME = "WavelineMonitoringGap";
 
   private static final List<String> ANNOTATED_FIELDS =
@@ -130,8 +132,9 @@ record Alert(
             Long.toString(Objects.requireNonNullElse(alarm.supersedes(), alarm.sequence())));
       }
       case AdvisoryEvent advisory -> {
-        labels.put("alertname", ADVISORY_NAME);
-        labels.put("severity", "warning");
+        boolean isConfirmed = advisory.belongsToConfirmedAdvisory();
+        labels.put("alertname", isConfirmed ? CONFIRMED_NAME : UNCONFIRMED_NAME);
+        labels.put("severity", isConfirmed ? "critical" : "warning");
         labels.put("advisory", advisory.id());
         labels.put("cause", advisory.cause().name().toLowerCase(Locale.ROOT));
       }

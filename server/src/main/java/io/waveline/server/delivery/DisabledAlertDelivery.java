@@ -32,14 +32,14 @@ final class DisabledAlertDelivery implements Delivery {
     loop = new DeliveryLoop(node, receiver, this::resolveAlerts);
     advisories =
         createResolver(
-            Alert.ADVISORY_NAME,
+            Alert.ADVISORY_NAMES,
             state ->
                 Feed.ADVISORIES.getOpenEvents(state).stream()
                     .map(event -> Alert.createLabels(event, clusterId))
                     .toList());
     monitoring =
         createResolver(
-            Alert.MONITORING_NAME,
+            List.of(Alert.MONITORING_NAME),
             _ ->
                 status == Monitoring.Status.OK
                     ? List.of()
@@ -73,9 +73,9 @@ final class DisabledAlertDelivery implements Delivery {
   }
 
   private StaleAlertResolver createResolver(
-      String alertName, Function<ClusterState, List<Map<String, String>>> listOpenLabels) {
+      List<String> alertNames, Function<ClusterState, List<Map<String, String>>> listOpenLabels) {
     return new StaleAlertResolver(
-        node, receiver, clusterId, alertName, listOpenLabels, (_, _) -> false);
+        node, receiver, clusterId, alertNames, listOpenLabels, (_, _) -> false);
   }
 
   private boolean resolveAlerts(HttpClient client) throws IOException, InterruptedException {

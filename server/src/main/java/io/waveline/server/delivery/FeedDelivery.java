@@ -60,7 +60,7 @@ public final class FeedDelivery implements Delivery {
             node,
             receiver,
             clusterId,
-            feed == Feed.ALARMS ? Alert.ALARM_NAME : Alert.ADVISORY_NAME,
+            feed == Feed.ALARMS ? List.of(Alert.ALARM_NAME) : Alert.ADVISORY_NAMES,
             this::listOpenLabels,
             (state, offset) -> feed.findRestore(state, offset).isPresent());
   }
@@ -164,9 +164,7 @@ public final class FeedDelivery implements Delivery {
       throws IOException, InterruptedException {
     boolean isRefreshDue = System.nanoTime() - nextRefreshNs >= 0;
     if (isRefreshDue) {
-      if (!openEvents.isEmpty()) {
-        sendEvents(client, openEvents);
-      }
+      sendEvents(client, openEvents);
       nextRefreshNs = System.nanoTime() + DeliveryLoop.REFRESH_PERIOD.toNanos();
     }
     if (isRefreshDue || hasUnverifiedEvents) {
@@ -204,8 +202,12 @@ public final class FeedDelivery implements Delivery {
         .toList();
   }
 
-  private void sendEvents(HttpClient client, List<FeedEvent> events)
+  private void sendEvents(HttpClient client, List<FeedEvent> feedEvents)
       throws IOException, InterruptedException {
+    List<FeedEvent> events = feedEvents.stream().filter(receiver::acceptsEvent).toList();
+    if (events.isEmpty()) {
+      return;
+    }
     EventViews views = new EventViews(node, node.loadTopology(), receiver.getConsoleUrl());
     if (receiver.isAlertmanager()) {
       Set<Long> openOffsets =

@@ -55,7 +55,7 @@ public final class MonitoringDelivery implements Delivery {
             node,
             receiver,
             clusterId,
-            Alert.MONITORING_NAME,
+            List.of(Alert.MONITORING_NAME),
             this::listOpenLabels,
             (_, _) -> false);
     loop = new DeliveryLoop(node, receiver, this::deliverStatus);

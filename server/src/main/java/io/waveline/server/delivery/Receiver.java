@@ -5,6 +5,8 @@ import io.waveline.common.Json;
 import io.waveline.server.config.NodeSettings;
 import io.waveline.server.config.ReceiverConfig;
 import io.waveline.server.views.Feed;
+import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.FeedEvent;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -96,6 +98,13 @@ public final class Receiver {
     return Boolean.FALSE.equals(config.advisories())
         ? List.of(Feed.ALARMS)
         : List.of(Feed.values());
+  }
+
+  /** Returns whether an event of one of the receiver's feeds is sent to it. */
+  boolean acceptsEvent(FeedEvent event) {
+    return !Boolean.FALSE.equals(config.unconfirmedAdvisories())
+        || !(event instanceof AdvisoryEvent advisory)
+        || advisory.belongsToConfirmedAdvisory();
   }
 
   public boolean isMonitoringEnabled() {

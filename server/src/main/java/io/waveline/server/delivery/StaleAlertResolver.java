@@ -7,6 +7,7 @@ import io.waveline.server.NodeAccess;
 import io.waveline.server.views.RestoreEvent;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -18,7 +19,7 @@ import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Resolves the alerts of one name that fire in Alertmanager although they have ended in the cluster
+ * Resolves the alerts with certain names that fire in Alertmanager although they have ended in the cluster
  * state, as after a delayed request, a clock offset or a restore.
  *
  * <p>It reads before it writes, because posting a resolved alert that does not fire starts the
@@ -31,7 +32,7 @@ final class StaleAlertResolver {
   private final NodeAccess node;
   private final Receiver receiver;
   private final String clusterId;
-  private final String alertName;
+  private final List<String> alertNames;
   private final Function<ClusterState, List<Map<String, String>>> listOpenLabels;
 
   /** Tests whether a restore has lost the event with an offset. */
@@ -43,19 +44,22 @@ final class StaleAlertResolver {
       NodeAccess node,
       Receiver receiver,
       String clusterId,
-      String alertName,
+      List<String> alertNames,
       Function<ClusterState, List<Map<String, String>>> listOpenLabels,
       BiPredicate<ClusterState, Long> isEventLost) {
     this.node = node;
     this.receiver = receiver;
     this.clusterId = clusterId;
-    this.alertName = alertName;
+    this.alertNames = alertNames;
     this.listOpenLabels = listOpenLabels;
     this.isEventLost = isEventLost;
   }
 
   void resolveStaleAlerts(HttpClient client) throws IOException, InterruptedException {
-    List<Alert> resolutions = excludeOpenAlerts(fetchResolutions(client));
+    List<Alert> resolutions = new ArrayList<>();
+    for (String alertName : alertNames) {
+      resolutions.addAll(excludeOpenAlerts(fetchResolutions(client, alertName)));
+    }
     if (resolutions.isEmpty()) {
       return;
     }
@@ -69,7 +73,7 @@ final class StaleAlertResolver {
   }
 
   /** Returns a resolution for each firing alert. A failed read must not delay deliveries. */
-  private List<Alert> fetchResolutions(HttpClient client) throws InterruptedException {
+  private List<Alert> fetchResolutions(HttpClient client, String alertName) throws InterruptedException {
     try {
       List<Alert> resolutions =
           receiver

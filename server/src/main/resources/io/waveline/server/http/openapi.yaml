@@ -920,6 +920,7 @@ components:
         links: {type: array, items: {type: string}}
         cause: {enum: [host_or_link, link_set, switch, incomplete_window, suspected_fault]}
         confirmed: {type: boolean, description: "True in a raised event if the impairment is lasting and confined to the links, and otherwise absent."}
+        was_confirmed: {type: boolean, description: "True in an event that supersedes a confirmed advisory, and otherwise absent."}
         reason: {enum: [recovered, alarmed, confirmed, drained, relocalized, inconclusive]}
         device: {type: string, description: The host or switch that may be at fault.}
         summary: {type: string}

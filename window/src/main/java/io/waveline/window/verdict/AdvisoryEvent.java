@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One line of {@code advisories.jsonl}: a numbered {@link AdvisoryChange}. Only a cluster sets
  * {@code offset} and {@code publishedMs}.
+ *
+ * @param wasConfirmed true in an event that supersedes a confirmed advisory, and otherwise null
  */
 public record AdvisoryEvent(
     String id,
@@ -16,6 +18,7 @@ public record AdvisoryEvent(
     List<String> links,
     AdvisoryCause cause,
     @Nullable Boolean confirmed,
+    @Nullable Boolean wasConfirmed,
     AlarmEvent.Window window,
     double coverage,
     Evidence evidence,
@@ -37,6 +40,7 @@ public record AdvisoryEvent(
         links,
         cause,
         confirmed,
+        wasConfirmed,
         window,
         coverage,
         evidence,
@@ -51,5 +55,10 @@ public record AdvisoryEvent(
   /** Returns whether this event raises an advisory that is worth a page. */
   public boolean raisesConfirmedAdvisory() {
     return Boolean.TRUE.equals(confirmed);
+  }
+
+  /** Returns whether this event raises or supersedes a confirmed advisory. */
+  public boolean belongsToConfirmedAdvisory() {
+    return raisesConfirmedAdvisory() || Boolean.TRUE.equals(wasConfirmed);
   }
 }
