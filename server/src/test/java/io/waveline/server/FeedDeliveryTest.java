@@ -12,11 +12,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import io.waveline.common.Json;
 import io.waveline.common.testing.ExpectedFailure;
-import java.io.IOException;
 import io.waveline.window.verdict.AdvisoryCause;
 import io.waveline.window.verdict.AdvisoryChange;
 import io.waveline.window.verdict.AdvisoryReason;
 import io.waveline.window.verdict.Details;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -387,15 +387,23 @@ public class FeedDeliveryTest {
     try (TestCluster cluster = createCluster(address).start(0)) {
       cluster.publishAdvisory(0, true);
       waitUntil(() -> !listFiringEvents(cluster, address).isEmpty());
-      waitUntil(() -> listAdvisoryAlerts(cluster, address).equals(List.of("WavelineAdvisory warning A1")));
+      waitUntil(
+          () ->
+              listAdvisoryAlerts(cluster, address).equals(List.of("WavelineAdvisory warning A1")));
 
       confirmAdvisory(cluster, 1);
-      waitUntil(() -> listAdvisoryAlerts(cluster, address).equals(List.of("WavelineImpairmentConfirmed critical A2")));
+      waitUntil(
+          () ->
+              listAdvisoryAlerts(cluster, address)
+                  .equals(List.of("WavelineImpairmentConfirmed critical A2")));
 
       cluster.publishAdvisory(2, false);
       waitUntil(() -> listAdvisoryAlerts(cluster, address).isEmpty());
       // A resolution with other labels than its alert would be followed by a second one.
-      assertThat(cluster.send(HttpRequest.newBuilder(URI.create("http://" + address + "/metrics"))).body())
+      assertThat(
+              cluster
+                  .send(HttpRequest.newBuilder(URI.create("http://" + address + "/metrics")))
+                  .body())
           .contains("alerts_received_total{status=\"resolved\",version=\"v2\"} 2\n");
     } finally {
       alertmanager.destroyForcibly().waitFor();
@@ -414,7 +422,8 @@ public class FeedDeliveryTest {
       confirmAdvisory(cluster, 1);
       cluster.publishAdvisory(2, false);
       cluster.publishAdvisory(3, true);
-      waitUntil(() -> cluster.get("/metrics").body().contains("pending_events{receiver=\"hook\"} 0.0"));
+      waitUntil(
+          () -> cluster.get("/metrics").body().contains("pending_events{receiver=\"hook\"} 0.0"));
 
       assertThat(bodies.stream().flatMap(body -> body.path("advisories").valueStream()).distinct())
           .map(event -> event.path("id").asString() + " " + event.path("type").asString())
@@ -435,13 +444,23 @@ public class FeedDeliveryTest {
             AdvisoryChange.raise(links, cause, TestCluster.EVIDENCE).withConfirmation(true)));
   }
 
-  private static List<String> listAdvisoryAlerts(TestCluster cluster, String address) throws Exception {
+  private static List<String> listAdvisoryAlerts(TestCluster cluster, String address)
+      throws Exception {
     return Json.MAPPER
-        .readTree(cluster.send(HttpRequest.newBuilder(URI.create("http://" + address + "/api/v2/alerts"))).body())
+        .readTree(
+            cluster
+                .send(HttpRequest.newBuilder(URI.create("http://" + address + "/api/v2/alerts")))
+                .body())
         .valueStream()
         .map(alert -> alert.path("labels"))
         .filter(labels -> labels.has("advisory"))
-        .map(labels -> String.join(" ", labels.path("alertname").asString(), labels.path("severity").asString(), labels.path("advisory").asString()))
+        .map(
+            labels ->
+                String.join(
+                    " ",
+                    labels.path("alertname").asString(),
+                    labels.path("severity").asString(),
+                    labels.path("advisory").asString()))
         .toList();
   }
 

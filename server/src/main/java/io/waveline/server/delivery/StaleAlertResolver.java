@@ -19,8 +19,8 @@ import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Resolves the alerts with certain names that fire in Alertmanager although they have ended in the cluster
- * state, as after a delayed request, a clock offset or a restore.
+ * Resolves the alerts with certain names that fire in Alertmanager although they have ended in the
+ * cluster state, as after a delayed request, a clock offset or a restore.
  *
  * <p>It reads before it writes, because posting a resolved alert that does not fire starts the
  * {@code group_interval} of its aggregation group, which delays the group's next page.
@@ -73,7 +73,8 @@ final class StaleAlertResolver {
   }
 
   /** Returns a resolution for each firing alert. A failed read must not delay deliveries. */
-  private List<Alert> fetchResolutions(HttpClient client, String alertName) throws InterruptedException {
+  private List<Alert> fetchResolutions(HttpClient client, String alertName)
+      throws InterruptedException {
     try {
       List<Alert> resolutions =
           receiver

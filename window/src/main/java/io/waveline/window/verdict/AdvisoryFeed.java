@@ -50,7 +50,7 @@ public final class AdvisoryFeed {
                 change.links(),
                 change.cause(),
                 change.confirmed(),
- superseded == null ? null : superseded.confirmed(),
+                superseded == null ? null : superseded.confirmed(),
                 new AlarmEvent.Window(window.startMs(), window.endMs()),
                 window.coverage(),
                 change.evidence(),
