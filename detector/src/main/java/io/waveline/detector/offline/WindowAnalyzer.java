@@ -73,8 +73,9 @@ public final class WindowAnalyzer {
             batchesByWorker,
             batches -> {
               WindowWorker worker = new WindowWorker(context, pool);
-              worker.setModel(localizer.getModel());
               batches.forEach(batch -> addBatch.accept(worker, batch));
+              // The model comes last, so that all messages are ordered by exporter together.
+              worker.setModel(localizer.getModel());
               return worker;
             });
     while (!localizer.isDone()) {

@@ -11,9 +11,9 @@ import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.flow.FlowMessage;
 import io.waveline.window.MessageList;
 import io.waveline.window.WindowContext;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -25,8 +25,11 @@ public final class IncrementalScan {
   private final CountScan scan;
   private final FlowMessage message = new FlowMessage();
 
-  /** The indexes of the messages that wait, by the time up to which they need routes. */
-  private final Long2ObjectSortedMap<IntArrayList> pendingIndexes = new Long2ObjectRBTreeMap<>();
+  /** The key of a message has its exporter in the high half, and its index in the low half. */
+  private final LongArrayList readyKeys = new LongArrayList();
+
+  /** The keys of the messages that wait, by the time up to which they need routes. */
+  private final Long2ObjectSortedMap<LongArrayList> pendingKeys = new Long2ObjectRBTreeMap<>();
 
   private WindowContext context;
   private int nextIndex;
@@ -59,22 +62,25 @@ public final class IncrementalScan {
         && getTracedToMs(candidate) <= context.routing().getToMs();
   }
 
+  /** Counts in order of exporter, so that the tables of a rack are read into the cache once. */
   public void countReadyMessages() {
-    while (!pendingIndexes.isEmpty()
-        && pendingIndexes.firstLongKey() <= context.routing().getToMs()) {
-      pendingIndexes
-          .remove(pendingIndexes.firstLongKey())
-          .forEach((int index) -> countMessage(index));
+    while (!pendingKeys.isEmpty() && pendingKeys.firstLongKey() <= context.routing().getToMs()) {
+      readyKeys.addAll(pendingKeys.remove(pendingKeys.firstLongKey()));
     }
     for (; nextIndex < messages.size(); nextIndex++) {
+      long key = (long) messages.getExporterSwitch(nextIndex) << Integer.SIZE | nextIndex;
       if (isReady(messages.getMessage(nextIndex, message))) {
-        countMessage(nextIndex);
+        readyKeys.add(key);
       } else if (!SampleJoiner.hasPacketSamples(message)) {
-        pendingIndexes
-            .computeIfAbsent(getTracedToMs(message), _ -> new IntArrayList())
-            .add(nextIndex);
+        pendingKeys.computeIfAbsent(getTracedToMs(message), _ -> new LongArrayList()).add(key);
       }
     }
+    Arrays.sort(readyKeys.elements(), 0, readyKeys.size());
+    for (int position = 0; position < readyKeys.size(); position++) {
+      long key = readyKeys.getLong(position);
+      scan.addMessage(messages.getMessage((int) key, message), (int) (key >> Integer.SIZE));
+    }
+    readyKeys.clear();
   }
 
   /** See {@link CountScan#takeLinkCounts}. */
@@ -114,10 +120,6 @@ public final class IncrementalScan {
 
   public LabelSample collectLabels(LabelRequest request) {
     return scan.getLabels().collectLabels(request);
-  }
-
-  private void countMessage(int index) {
-    scan.addMessage(messages.getMessage(index, message), messages.getExporterSwitch(index));
   }
 
   private long getTracedToMs(FlowMessage traced) {

@@ -70,6 +70,15 @@ public final class SimulatedWindows {
    */
   public void forEachWindow(int threadCount, BiConsumer<WindowContext, List<BinaryWriter>> consumer)
       throws IOException {
+    forEachWindow(createContexts(), threadCount, consumer);
+  }
+
+  /** Like the above, for {@code contexts}, which are the first of {@link #createContexts}. */
+  void forEachWindow(
+      List<WindowContext> contexts,
+      int threadCount,
+      BiConsumer<WindowContext, List<BinaryWriter>> consumer)
+      throws IOException {
     Map<Long, List<BinaryWriter>> batchesByStart = new HashMap<>();
     List<DatagramSource> sources =
         IntStream.range(0, threadCount)
@@ -87,7 +96,7 @@ public final class SimulatedWindows {
             AdmissionSettings.DEFAULTS,
             message -> addMessage(message, batchesByStart),
             threadCount)) {
-      for (WindowContext context : createContexts()) {
+      for (WindowContext context : contexts) {
         while (feed.getWatermarkMs() < context.getEndMs() && feed.advance()) {
           // The sink collects the messages.
         }
