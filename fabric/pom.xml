@@ -24,6 +24,10 @@
       <artifactId>fastutil-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.waveline</groupId>
       <artifactId>waveline-common</artifactId>
       <version>${project.version}</version>

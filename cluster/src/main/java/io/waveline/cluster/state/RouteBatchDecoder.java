@@ -247,7 +247,7 @@ final class RouteBatchDecoder {
             "the line at time_ms %d%s: %s"
                 .formatted(
                     update.statedTimeMs(),
-                    update.kind() == RouteUpdate.Kind.ROUTE ? " for " + update.prefix() : "",
+                    update.kind() == RouteUpdate.Kind.ROUTE ? " for " + update.prefixes() : "",
                     mismatch.message()));
       }
       if (names.size() < RouteAdmission.MAX_LISTED_NAME_COUNT) {
@@ -295,7 +295,7 @@ final class RouteBatchDecoder {
     if (needsSwitches && !supportsAwaitedTables) {
       expanded = expanded.filterUpdates(update -> update.kind() != RouteUpdate.Kind.AWAIT_TABLE);
     }
-    RouteBatch batch = expanded.convertForLog(requiresVersion3);
+    RouteBatch batch = expanded.expandPrefixes().convertForLog(requiresVersion3);
     byte[] encoded = submission.stamp() == null ? batch.encodeUnnumbered() : batch.encode();
     if (encoded.length > RouteAdmission.MAX_BATCH_BYTES) {
       throw new InvalidInputException(

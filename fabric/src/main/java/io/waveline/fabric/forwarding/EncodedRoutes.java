@@ -2,6 +2,7 @@ package io.waveline.fabric.forwarding;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.routes.RouteColumns;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,7 +25,11 @@ final class EncodedRoutes {
 
   void addRoutes(String deviceName, DeviceRoutes routes) {
     for (int row = 0; row < routes.size(); row++) {
-      columns.add(routes.timesMs[row], deviceName, routes.prefixes[row], routes.nextHops[row]);
+      columns.add(
+          routes.timesMs[row],
+          deviceName,
+          PrefixSet.of(routes.prefixes[row]),
+          routes.nextHops[row]);
     }
   }
 
@@ -55,7 +60,7 @@ final class EncodedRoutes {
         nextRow < columns.size() && columns.deviceNames.get(nextRow).equals(deviceName);
         nextRow++) {
       changes.addRoute(
-          columns.prefixes.get(nextRow),
+          columns.prefixes.get(nextRow).getFirst(),
           columns.timesMs.get(nextRow),
           columns.nextHops.get(nextRow));
     }

@@ -44,7 +44,7 @@ final class HeapEstimate {
       }
     }
     for (int row = 0; row < columns.size(); row++) {
-      addRoute(columns.prefixes.get(row), columns.nextHops.get(row));
+      addRoute(columns.prefixes.get(row).getFirst(), columns.nextHops.get(row));
     }
   }
 }

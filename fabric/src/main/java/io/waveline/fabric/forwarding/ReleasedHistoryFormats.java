@@ -35,7 +35,7 @@ final class ReleasedHistoryFormats {
       }
       for (int row = 0; row < times.size(); row++) {
         String name = times.deviceNames.get(row);
-        Prefix prefix = times.prefixes.get(row);
+        Prefix prefix = times.prefixes.get(row).getFirst();
         NextHops nextHops =
             routes.getOrDefault(name, DeviceRoutes.EMPTY).findLatestNextHops(prefix);
         long timeMs = Math.min(appliedThroughMs, times.timesMs.get(row));

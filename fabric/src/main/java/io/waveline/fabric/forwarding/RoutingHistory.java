@@ -325,7 +325,7 @@ public final class RoutingHistory {
         .forEach(estimate::addDevice);
     RouteColumns columns = batch.getColumns();
     for (int row = 0; row < columns.size(); row++) {
-      Prefix prefix = columns.prefixes.get(row);
+      Prefix prefix = columns.prefixes.get(row).getFirst();
       NextHops nextHops = columns.nextHops.get(row);
       if (columns.getKind(row) == RouteUpdate.Kind.ROUTE
           && !stated.isRepeat(

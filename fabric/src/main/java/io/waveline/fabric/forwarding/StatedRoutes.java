@@ -4,6 +4,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.IndexGroups;
 import io.waveline.fabric.Prefix;
+import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
@@ -61,7 +62,7 @@ final class StatedRoutes {
   void addUpdates(RouteBatch batch) {
     discardWithdrawals();
     pendingUpdates.removeSuperseded(batch);
-    pendingUpdates.addBatch(batch);
+    pendingUpdates.addBatch(batch.expandPrefixes());
     applyPendingUpdates(watermarkMs + 1);
   }
 
@@ -99,9 +100,9 @@ final class StatedRoutes {
       getTable(name)
           .forEachEntry(
               (prefix, entry) -> {
-                entries.add(entry.statedTimeMs(), name, prefix, entry.nextHops());
+                entries.add(entry.statedTimeMs(), name, PrefixSet.of(prefix), entry.nextHops());
                 if (entry.hasTie()) {
-                  ties.add(entry.tieWatermarkMs(), name, prefix, NextHops.WITHDRAWN);
+                  ties.add(entry.tieWatermarkMs(), name, PrefixSet.of(prefix), NextHops.WITHDRAWN);
                 }
               });
     }
@@ -118,7 +119,7 @@ final class StatedRoutes {
     for (int row = 0; keepsEntries && row < entries.size(); row++) {
       getTable(entries.deviceNames.get(row))
           .putEntry(
-              entries.prefixes.get(row),
+              entries.prefixes.get(row).getFirst(),
               new StatedTable.Entry(entries.timesMs.get(row), entries.nextHops.get(row)));
     }
     readTies(reader);
@@ -133,9 +134,9 @@ final class StatedRoutes {
     RouteColumns ties = RouteColumns.readSequential(reader);
     for (int row = 0; row < ties.size(); row++) {
       StatedTable table = getTable(ties.deviceNames.get(row));
-      StatedTable.Entry entry = table.getEntry(ties.prefixes.get(row));
+      StatedTable.Entry entry = table.getEntry(ties.prefixes.get(row).getFirst());
       table.putEntry(
-          ties.prefixes.get(row),
+          ties.prefixes.get(row).getFirst(),
           new StatedTable.Entry(entry.statedTimeMs(), entry.nextHops(), ties.timesMs.get(row)));
     }
   }

@@ -90,7 +90,7 @@ final class StatedTable {
           markEntriesUnknown(timeMs, changes);
         }
         applyRoute(
-            columns.prefixes.get(row),
+            columns.prefixes.get(row).getFirst(),
             new Entry(statedTimeMs, columns.nextHops.get(row), batchWatermarkMs),
             timeMs,
             changes);

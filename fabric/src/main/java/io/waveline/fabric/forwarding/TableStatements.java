@@ -72,12 +72,13 @@ final class TableStatements {
     for (int row = 0; row < columns.size(); row++) {
       String name = columns.deviceNames.get(row);
       if (columns.getKind(row) == Kind.ROUTE && candidates.contains(name)) {
-        StatedTable.Entry entry = stated.getTable(name).getEntry(columns.prefixes.get(row));
+        StatedTable.Entry entry =
+            stated.getTable(name).getEntry(columns.prefixes.get(row).getFirst());
         if (entry.statedTimeMs() <= columns.getStatedTimeMs(row)
             || entry.nextHops().equals(columns.nextHops.get(row))) {
           replacedPrefixes
               .computeIfAbsent(name, _ -> new HashSet<>())
-              .add(columns.prefixes.get(row));
+              .add(columns.prefixes.get(row).getFirst());
           timesMs.merge(name, columns.timesMs.get(row), Math::max);
         }
       }

@@ -1,6 +1,8 @@
 package io.waveline.fabric.routes;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -17,6 +19,20 @@ public final class NextHops {
   public NextHops(int[] ifindexes) {
     this.ifindexes = ifindexes;
     this.contentHash = Hashing.xxh3_64().hashToLong(ifindexes, (data, sink) -> sink.putInts(data));
+  }
+
+  public static NextHops readFrom(BinaryReader reader) {
+    int[] ifindexes =
+        new int[RouteColumns.readCount(reader, "next hop count", RouteUpdate.MAX_NEXT_HOPS)];
+    Arrays.setAll(ifindexes, _ -> (int) reader.readVarLong());
+    return new NextHops(ifindexes);
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    writer.writeVarLong(ifindexes.length);
+    for (int ifindex : ifindexes) {
+      writer.writeVarLong(Integer.toUnsignedLong(ifindex));
+    }
   }
 
   /** Returns a route whose flows are ambiguous, and that keeps these members routed. */

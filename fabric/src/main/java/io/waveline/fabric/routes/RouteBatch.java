@@ -24,6 +24,9 @@ public final class RouteBatch {
   /** See {@link BatchFormat}. */
   private static final int VERSION = 3;
 
+  /** Like {@link #VERSION}, with the grouped encoding of {@link RouteColumns}. */
+  private static final int GROUPED_VERSION = 4;
+
   /** In place of the digest of a batch that cannot be a repeat. */
   public static final long NO_REQUEST_DIGEST = 0;
 
@@ -68,7 +71,8 @@ public final class RouteBatch {
   /** {@code onAllocation} gets the bytes of heap that each part needs, and may throw. */
   public static RouteBatch decode(byte[] encoded, LongConsumer onAllocation) {
     BinaryReader reader = new BinaryReader(encoded);
-    int version = reader.readVersion("route batch", 1, VERSION);
+    int encodingVersion = reader.readVersion("route batch", 1, GROUPED_VERSION);
+    int version = Math.min(encodingVersion, VERSION);
     long watermarkMs = reader.readLong();
     byte[] frame = reader.readBytes();
     if (frame.length == 0) {
@@ -76,7 +80,8 @@ public final class RouteBatch {
     }
     onAllocation.accept(Compression.readContentSize(frame));
     BinaryReader body = new BinaryReader(Compression.decompress(frame));
-    RouteColumns columns = RouteColumns.readFrom(body, RouteColumns.MAX_ROW_COUNT, onAllocation);
+    RouteColumns columns =
+        RouteColumns.readBatchRows(body, encodingVersion == GROUPED_VERSION, onAllocation);
     if (version >= 2) {
       columns.readStatedTimes(body);
     }
@@ -96,10 +101,35 @@ public final class RouteBatch {
         columns, watermarkMs, hasDigest ? reader.readLong() : NO_REQUEST_DIGEST, format);
   }
 
+  /** Returns an encoding that analysis version 16 can decode, unless a row has several prefixes. */
   public byte[] encode() {
     BinaryWriter writer = encodeContent();
     return (requestDigest == NO_REQUEST_DIGEST ? writer : writer.writeLong(requestDigest))
         .toByteArray();
+  }
+
+  /** Returns the encoding of {@link #expandPrefixes}, which analysis version 16 can decode. */
+  public byte[] encodeExpanded() {
+    return expandPrefixes().encode();
+  }
+
+  /**
+   * Returns the same updates with one prefix in each row.
+   *
+   * @throws IllegalArgumentException unless {@link #canExpandPrefixes}
+   */
+  public RouteBatch expandPrefixes() {
+    if (!columns.isGrouped()) {
+      return this;
+    }
+    RouteColumns expanded = new RouteColumns();
+    getUpdates().forEach(update -> update.expandPrefixes().forEach(expanded::add));
+    return new RouteBatch(expanded, watermarkMs, requestDigest, format);
+  }
+
+  /** Returns whether a row for each prefix is within the limit of a batch. */
+  public boolean canExpandPrefixes() {
+    return columns.countPrefixes() <= RouteColumns.MAX_ROW_COUNT;
   }
 
   /** Encodes the batch of an unnumbered request, with a digest that its repeats have too. */
@@ -164,7 +194,10 @@ public final class RouteBatch {
       }
       frame = Compression.compress(body.toByteArray());
     }
-    return new BinaryWriter().writeByte(VERSION).writeLong(watermarkMs).writeBytes(frame);
+    return new BinaryWriter()
+        .writeByte(columns.isGrouped() ? GROUPED_VERSION : VERSION)
+        .writeLong(watermarkMs)
+        .writeBytes(frame);
   }
 
   public long getWatermarkMs() {
@@ -266,12 +299,12 @@ public final class RouteBatch {
     return columns.listMarks();
   }
 
-  /** Counts the routes and withdrawals. */
-  public int countRoutes() {
-    return columns.size() - listMarks().size();
+  /** Counts the prefixes of all routes and withdrawals. */
+  public long countRoutes() {
+    return columns.countPrefixes() - listMarks().size();
   }
 
-  /** Counts the marks too. */
+  /** Counts the rows, of which the marks are some. */
   public int getUpdateCount() {
     return columns.size();
   }

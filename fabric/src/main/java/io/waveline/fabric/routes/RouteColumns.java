@@ -5,6 +5,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Prefix;
+import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.routes.RouteUpdate.Kind;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -14,7 +15,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 
-/** Route updates in 16 bytes each. Batches and snapshots share this form and its encoding. */
+/**
+ * Route updates in 16 bytes each. The released encoding, which batches and histories up to version
+ * 5 share, has one prefix in each row. The grouped one has a {@link PrefixSetCodec} set.
+ */
 public final class RouteColumns {
   static final int MAX_ROW_COUNT = 32_000_000;
 
@@ -27,7 +31,7 @@ public final class RouteColumns {
 
   public final DictionaryColumn<Long> timesMs;
   public final DictionaryColumn<String> deviceNames;
-  public final DictionaryColumn<Prefix> prefixes;
+  public final DictionaryColumn<PrefixSet> prefixes;
   public final DictionaryColumn<NextHops> nextHops;
 
   private final LongConsumer onAllocation;
@@ -39,6 +43,7 @@ public final class RouteColumns {
   private final Int2ObjectMap<Kind> kindByRow = new Int2ObjectLinkedOpenHashMap<>(0);
 
   private long heapBytes;
+  private long prefixCount;
   private NextHops lastNextHops = NextHops.WITHDRAWN;
 
   public RouteColumns() {
@@ -75,11 +80,12 @@ public final class RouteColumns {
     return new RouteColumns(_ -> {}, /* isSequential= */ true);
   }
 
-  public void add(long timeMs, String deviceName, Prefix prefix, NextHops members) {
+  public void add(long timeMs, String deviceName, PrefixSet rowPrefixes, NextHops members) {
     onAllocation.accept(ROW_BYTES);
+    prefixCount += rowPrefixes.size();
     timesMs.add(timeMs);
     deviceNames.add(deviceName);
-    prefixes.add(prefix);
+    prefixes.add(rowPrefixes);
     nextHops.add(members);
   }
 
@@ -97,11 +103,21 @@ public final class RouteColumns {
     if (update.kind() != Kind.ROUTE) {
       kindByRow.put(size(), update.kind());
     }
-    add(update.timeMs(), update.deviceName(), update.prefix(), lastNextHops);
+    add(update.timeMs(), update.deviceName(), update.prefixes(), lastNextHops);
   }
 
   public int size() {
     return timesMs.size();
+  }
+
+  /** Counts the prefixes of all rows, and one for each mark. */
+  public long countPrefixes() {
+    return prefixCount;
+  }
+
+  /** Returns whether a row has several prefixes. */
+  public boolean isGrouped() {
+    return prefixCount > size();
   }
 
   /** Returns the heap that a node needs for these rows. */
@@ -132,34 +148,33 @@ public final class RouteColumns {
         getKind(row));
   }
 
+  /** Writes the grouped encoding if {@link #isGrouped}, and otherwise the released one. */
   public void writeTo(BinaryWriter writer) {
     writer.writeVarLong(size());
     timesMs.writeTo(writer, (timeMs, _) -> writer.writeLong(timeMs));
     deviceNames.writeTo(writer, (name, _) -> writer.writeString(name));
     prefixes.writeTo(
-        writer,
-        (prefix, _) ->
-            writer
-                .writeVarLong(prefix.address().high())
-                .writeVarLong(prefix.address().low())
-                .writeByte(prefix.length()));
-    nextHops.writeTo(writer, RouteColumns::writeNextHops);
+        writer, isGrouped() ? new PrefixSetCodec.Encoder()::writeSet : RouteColumns::writePrefix);
+    nextHops.writeTo(writer, NextHops::writeTo);
   }
 
+  /** Reads the released encoding. */
   public static RouteColumns readFrom(BinaryReader reader) {
-    return readFrom(reader, Integer.MAX_VALUE, _ -> {});
+    return readRows(reader, Integer.MAX_VALUE, false, new RouteColumns());
   }
 
   /** See {@link #createSequential}. */
   public static RouteColumns readSequential(BinaryReader reader) {
-    return readRows(reader, Integer.MAX_VALUE, createSequential());
+    return readRows(reader, Integer.MAX_VALUE, false, createSequential());
   }
 
-  static RouteColumns readFrom(BinaryReader reader, int maxRowCount, LongConsumer onAllocation) {
-    return readRows(reader, maxRowCount, new RouteColumns(onAllocation));
+  static RouteColumns readBatchRows(
+      BinaryReader reader, boolean isGrouped, LongConsumer onAllocation) {
+    return readRows(reader, MAX_ROW_COUNT, isGrouped, new RouteColumns(onAllocation));
   }
 
-  private static RouteColumns readRows(BinaryReader reader, int maxRowCount, RouteColumns columns) {
+  private static RouteColumns readRows(
+      BinaryReader reader, int maxRowCount, boolean isGrouped, RouteColumns columns) {
     try {
       int rowCount = readCount(reader, "update count", maxRowCount);
       columns.onAllocation.accept(ROW_BYTES * rowCount);
@@ -168,10 +183,14 @@ public final class RouteColumns {
       columns.prefixes.readFrom(
           reader,
           rowCount,
-          _ ->
-              new Prefix(
-                  new IpAddress(reader.readVarLong(), reader.readVarLong()), reader.readByte()));
-      columns.nextHops.readFrom(reader, rowCount, RouteColumns::readNextHops);
+          isGrouped
+              ? new PrefixSetCodec.Decoder(columns.onAllocation)::readSet
+              : RouteColumns::readPrefix);
+      columns.nextHops.readFrom(reader, rowCount, NextHops::readFrom);
+      columns.prefixCount = rowCount;
+      for (int row = 0; isGrouped && row < rowCount; row++) {
+        columns.prefixCount += columns.prefixes.get(row).size() - 1;
+      }
     } catch (IllegalArgumentException failure) {
       throw new InvalidInputException("invalid encoded routes: " + failure.getMessage());
     }
@@ -210,7 +229,7 @@ public final class RouteColumns {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       int row = reader.readVarInt();
       int kind = reader.readVarInt();
-      if (row >= size() || kind == 0 || kind >= KINDS.size()) {
+      if (row >= size() || kind == 0 || kind >= KINDS.size() || prefixes.get(row).size() > 1) {
         throw new InvalidInputException(
             "invalid encoded routes: kind %d at row %d of %d".formatted(kind, row, size()));
       }
@@ -218,20 +237,20 @@ public final class RouteColumns {
     }
   }
 
-  private static void writeNextHops(NextHops members, BinaryWriter writer) {
-    writer.writeVarLong(members.ifindexes.length);
-    for (int ifindex : members.ifindexes) {
-      writer.writeVarLong(Integer.toUnsignedLong(ifindex));
-    }
+  private static void writePrefix(PrefixSet singleton, BinaryWriter writer) {
+    Prefix prefix = singleton.getFirst();
+    writer
+        .writeVarLong(prefix.address().high())
+        .writeVarLong(prefix.address().low())
+        .writeByte(prefix.length());
   }
 
-  private static NextHops readNextHops(BinaryReader reader) {
-    int[] ifindexes = new int[readCount(reader, "next hop count", RouteUpdate.MAX_NEXT_HOPS)];
-    Arrays.setAll(ifindexes, _ -> (int) reader.readVarLong());
-    return new NextHops(ifindexes);
+  private static PrefixSet readPrefix(BinaryReader reader) {
+    return PrefixSet.of(
+        new Prefix(new IpAddress(reader.readVarLong(), reader.readVarLong()), reader.readByte()));
   }
 
-  private static int readCount(BinaryReader reader, String description, int limit) {
+  static int readCount(BinaryReader reader, String description, int limit) {
     int count = reader.readVarInt();
     if (count > limit) {
       throw new IllegalArgumentException(description + " " + count + " exceeds " + limit);

@@ -1,22 +1,30 @@
 package io.waveline.fabric.routes;
 
 import io.waveline.fabric.Prefix;
+import io.waveline.fabric.PrefixSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
 /**
- * Replaces one device's entry for {@code prefix} from {@code timeMs} on, or marks its whole table.
+ * Replaces one device's entries for {@code prefixes} from {@code timeMs} on, or marks its whole
+ * table. It means the same as one update for each prefix, so a table is an update for each of its
+ * next-hop groups, and the change of a group is one update.
  *
  * @param nextHops egress ifindexes in ECMP member order, empty to withdraw; must not be modified
  * @param statedTimeMs when the route changed, which orders the updates of one entry; before {@code
  *     timeMs} if the update is late
  */
 public record RouteUpdate(
-    long timeMs, String deviceName, Prefix prefix, int[] nextHops, long statedTimeMs, Kind kind) {
+    long timeMs,
+    String deviceName,
+    PrefixSet prefixes,
+    int[] nextHops,
+    long statedTimeMs,
+    Kind kind) {
   public static final int MAX_NEXT_HOPS = 4096;
 
-  private static final Prefix MARK_PREFIX = Prefix.parse("0.0.0.0/0");
+  private static final PrefixSet MARK_PREFIX = PrefixSet.of(Prefix.parse("0.0.0.0/0"));
 
   /** All kinds but the first are marks, without prefix and next hops. Ordinals are stored. */
   public enum Kind {
@@ -90,11 +98,24 @@ public record RouteUpdate(
       throw new IllegalArgumentException(
           "next_hops has " + nextHops.length + " members; the limit is " + MAX_NEXT_HOPS);
     }
+    if (prefixes.isEmpty()) {
+      throw new IllegalArgumentException("an update of '" + deviceName + "' has no prefix");
+    }
+  }
+
+  public RouteUpdate(
+      long timeMs, String deviceName, PrefixSet prefixes, int[] nextHops, long statedTimeMs) {
+    this(timeMs, deviceName, prefixes, nextHops, statedTimeMs, Kind.ROUTE);
+  }
+
+  /** Creates an update that takes effect at its stated time. */
+  public RouteUpdate(long timeMs, String deviceName, PrefixSet prefixes, int[] nextHops) {
+    this(timeMs, deviceName, prefixes, nextHops, timeMs);
   }
 
   public RouteUpdate(
       long timeMs, String deviceName, Prefix prefix, int[] nextHops, long statedTimeMs) {
-    this(timeMs, deviceName, prefix, nextHops, statedTimeMs, Kind.ROUTE);
+    this(timeMs, deviceName, PrefixSet.of(prefix), nextHops, statedTimeMs);
   }
 
   /** Creates an update that takes effect at its stated time. */
@@ -121,6 +142,27 @@ public record RouteUpdate(
         createMark(Kind.AWAIT_TABLE, timeMs, deviceName));
   }
 
+  /**
+   * Returns the only prefix.
+   *
+   * @throws IllegalStateException if there are several
+   */
+  public Prefix prefix() {
+    if (prefixes.size() > 1) {
+      throw new IllegalStateException("the update has " + prefixes);
+    }
+    return prefixes.getFirst();
+  }
+
+  /** Returns an update for each prefix. */
+  public List<RouteUpdate> expandPrefixes() {
+    return prefixes.size() == 1
+        ? List.of(this)
+        : prefixes.toList().stream()
+            .map(prefix -> new RouteUpdate(timeMs, deviceName, prefix, nextHops, statedTimeMs))
+            .toList();
+  }
+
   /** Returns whether this is one of {@link #createResetMarks} or {@link #createAwaitMarks}. */
   public boolean isResetMark() {
     return kind == Kind.RESET
@@ -129,7 +171,7 @@ public record RouteUpdate(
   }
 
   public RouteUpdate withTimes(long newTimeMs, long newStatedTimeMs) {
-    return new RouteUpdate(newTimeMs, deviceName, prefix, nextHops, newStatedTimeMs, kind);
+    return new RouteUpdate(newTimeMs, deviceName, prefixes, nextHops, newStatedTimeMs, kind);
   }
 
   /** Returns the same change, taking effect at {@code newTimeMs}. */
@@ -144,18 +186,18 @@ public record RouteUpdate(
         && timeMs == update.timeMs
         && statedTimeMs == update.statedTimeMs
         && deviceName.equals(update.deviceName)
-        && prefix.equals(update.prefix)
+        && prefixes.equals(update.prefixes)
         && Arrays.equals(nextHops, update.nextHops);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(timeMs, statedTimeMs, deviceName, prefix, Arrays.hashCode(nextHops));
+    return Objects.hash(timeMs, statedTimeMs, deviceName, prefixes, Arrays.hashCode(nextHops));
   }
 
   @Override
   public String toString() {
-    String content = kind == Kind.ROUTE ? prefix + " " + Arrays.toString(nextHops) : kind.name();
+    String content = kind == Kind.ROUTE ? prefixes + " " + Arrays.toString(nextHops) : kind.name();
     return timeMs + " " + deviceName + " " + content;
   }
 }

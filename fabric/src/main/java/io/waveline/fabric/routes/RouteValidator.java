@@ -81,7 +81,7 @@ public final class RouteValidator {
     if (Arrays.stream(update.nextHops()).anyMatch(member -> isLink(device, member))) {
       return Defect.SOME_NEXT_HOPS_UNKNOWN;
     }
-    return containsHost(update.prefix())
+    return update.prefixes().toList().stream().anyMatch(this::containsHost)
         ? Defect.ALL_NEXT_HOPS_UNKNOWN
         : Defect.UNKNOWN_DESTINATION;
   }
