@@ -10,7 +10,6 @@ import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.ClusterStateMachine;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
-import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.Compactor;
 import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.cluster.state.History;
@@ -19,6 +18,7 @@ import io.waveline.cluster.state.PeerClocks;
 import io.waveline.cluster.state.Restorer;
 import io.waveline.cluster.state.RoutingReplica;
 import io.waveline.cluster.state.StateLog;
+import io.waveline.common.ContentHash;
 import io.waveline.consensus.ControlConfig;
 import io.waveline.consensus.ControlLog;
 import io.waveline.consensus.Member;
@@ -128,11 +128,12 @@ public final class Analyzer {
     if (!blobs.isCaughtUp() || controlLog.areCopiesMissing()) {
       return Optional.of("this node is still fetching checkpoints and history from its peers");
     }
-    CommittedWindow lastWindow = state.getLastWindow();
-    if (lastWindow != null && blobs.isLost(lastWindow.checkpointHash())) {
+    Optional<ContentHash> lostHash =
+        state.listLastCheckpointBlobs().stream().filter(blobs::isLost).findFirst();
+    if (lostHash.isPresent()) {
       return Optional.of(
           "the last checkpoint, blobs/%s, is missing or corrupt on every reachable node; start a node that has it, or restore a backup"
-              .formatted(lastWindow.checkpointHash()));
+              .formatted(lostHash.get()));
     }
     if (isAwaitingInitialState()) {
       return Optional.of("the first topology is not committed yet");

@@ -319,6 +319,7 @@ public final class TestCluster implements AutoCloseable {
                 new StoredSegment(absentSegment, List.of()),
                 List.of(),
                 List.of(),
+                List.of(),
                 new RejectedMessages(),
                 ClosingHeaders.NONE)
             .encode();

@@ -1,5 +1,6 @@
 package io.waveline.cluster.state;
 
+import io.waveline.cluster.checkpoint.CheckpointMessages;
 import io.waveline.cluster.timing.Timing.WindowTiming;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
@@ -43,7 +44,6 @@ public final class ClusterState {
   /** Window lines are kept for 90 days. */
   private static final int MAX_WINDOW_PAGE_COUNT = 90 * 72;
 
-  private static final int RETAINED_CHECKPOINT_COUNT = 3;
   private static final int SNAPSHOT_FORMAT_VERSION = 4;
 
   /** Applies until the first {@link Command.ActivateAnalysis}; its release logged no version. */
@@ -87,9 +87,10 @@ public final class ClusterState {
   private final MaintenanceLog maintenance = new MaintenanceLog();
   private final DrainLog drains = new DrainLog(this::getLogVersion, maintenance);
   private final TimingLog timings = new TimingLog();
+  private final CheckpointLog checkpoints = new CheckpointLog();
   private final CommandFragments fragments = new CommandFragments();
   private final List<SnapshotPart> parts =
-      List.of(archive, skippedWindows, maintenance, drains, declaredSenders, timings);
+      List.of(archive, skippedWindows, maintenance, drains, declaredSenders, timings, checkpoints);
   private long firstWindowStartMs = NO_WINDOW;
   private WindowTotals totals = WindowTotals.ZERO;
   private long attempt;
@@ -117,6 +118,10 @@ public final class ClusterState {
   /** Registers a task that runs on the event loop after commands or a snapshot were applied. */
   public void addListener(Runnable listener) {
     listeners.add(listener);
+  }
+
+  public void removeListener(Runnable listener) {
+    listeners.remove(listener);
   }
 
   /** Returns the number of the latest attempt, or 0 before the first. */
@@ -348,6 +353,18 @@ public final class ClusterState {
     return timings;
   }
 
+  public CheckpointLog getCheckpoints() {
+    return checkpoints;
+  }
+
+  /** Returns the blobs of the last window's checkpoint: the localizer's, then the partitions'. */
+  public List<ContentHash> listLastCheckpointBlobs() {
+    return Stream.concat(
+            Stream.ofNullable(getLastWindow()).map(CommittedWindow::checkpointHash),
+            CheckpointMessages.listBlobHashes(checkpoints.getLastManifest()).stream())
+        .toList();
+  }
+
   public WindowTotals getTotals() {
     return totals;
   }
@@ -400,9 +417,11 @@ public final class ClusterState {
     hashes.addAll(listRouteBlobs());
     List<CommittedWindow> recent =
         windows.copyTail(windows.getTailIndex(), windows.getEndIndex()).reversed();
+    hashes.addAll(listLastCheckpointBlobs());
     recent.stream()
-        .limit(RETAINED_CHECKPOINT_COUNT)
+        .limit(CheckpointLog.RETAINED_COUNT)
         .forEach(window -> hashes.add(window.checkpointHash()));
+    hashes.addAll(checkpoints.listBlobHashes());
     hashes.addAll(alarms.getEntries().getPageHashes().reversed());
     hashes.addAll(advisories.getEvents().getPageHashes().reversed());
     hashes.addAll(windows.getPageHashes().reversed());
@@ -421,10 +440,9 @@ public final class ClusterState {
 
   /** Returns whether the blob holds a topology, routes or the last checkpoint. */
   boolean isNeededByNextWindow(ContentHash hash) {
-    CommittedWindow lastWindow = getLastWindow();
     return getRetainedTopologies().containsValue(hash)
         || listRouteBlobs().contains(hash)
-        || (lastWindow != null && lastWindow.checkpointHash().equals(hash));
+        || listLastCheckpointBlobs().contains(hash);
   }
 
   private List<ContentHash> listRouteBlobs() {
@@ -851,6 +869,7 @@ public final class ClusterState {
             commit.checkpointHash(),
             commit.verdictHash(),
             commit.manifestHash()));
+    checkpoints.addManifest(commit.partitionBlobs());
     totals = totals.add(line);
     if (line.status() != WindowLine.Status.COMPLETE) {
       extendMutes(startMs, commit.line().endMs());

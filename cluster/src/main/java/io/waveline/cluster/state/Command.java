@@ -1,5 +1,6 @@
 package io.waveline.cluster.state;
 
+import io.waveline.cluster.checkpoint.Checkpoints.CheckpointManifest;
 import io.waveline.cluster.timing.Timing.WindowTiming;
 import io.waveline.common.ContentHash;
 import io.waveline.drain.state.DrainObservation;
@@ -149,7 +150,11 @@ public sealed interface Command {
   /** Adds or removes a name. Requires {@link DeclaredSenders#MIN_LOG_VERSION}. */
   record DeclareSender(String name, boolean isDeclared) implements Command {}
 
-  /** Publishes a window. Refused unless the attempt is current and the window is the next one. */
+  /**
+   * Publishes a window. Refused unless the attempt is current and the window is the next one.
+   *
+   * @param partitionBlobs empty below {@link CheckpointLog#MIN_LOG_VERSION}
+   */
   record CommitWindow(
       long attempt,
       WindowLine line,
@@ -158,8 +163,31 @@ public sealed interface Command {
       ContentHash checkpointHash,
       ContentHash verdictHash,
       ContentHash manifestHash,
-      long publishedMs)
-      implements Command {}
+      long publishedMs,
+      CheckpointManifest partitionBlobs)
+      implements Command {
+    /** Commits a checkpoint of one blob. */
+    public CommitWindow(
+        long attempt,
+        WindowLine line,
+        List<AlarmChange> alarmChanges,
+        List<AdvisoryChange> advisoryChanges,
+        ContentHash checkpointHash,
+        ContentHash verdictHash,
+        ContentHash manifestHash,
+        long publishedMs) {
+      this(
+          attempt,
+          line,
+          alarmChanges,
+          advisoryChanges,
+          checkpointHash,
+          verdictHash,
+          manifestHash,
+          publishedMs,
+          CheckpointManifest.getDefaultInstance());
+    }
+  }
 
   /**
    * Decides requests and advances drains by the window that ends at {@code endMs}. Refused unless

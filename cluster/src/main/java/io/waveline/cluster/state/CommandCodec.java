@@ -1,5 +1,6 @@
 package io.waveline.cluster.state;
 
+import io.waveline.cluster.checkpoint.Checkpoints.CheckpointManifest;
 import io.waveline.cluster.timing.Timing.WindowTiming;
 import io.waveline.cluster.timing.Timings;
 import io.waveline.common.BinaryReader;
@@ -146,6 +147,9 @@ final class CommandCodec {
         commit.verdictHash().writeTo(writer);
         commit.manifestHash().writeTo(writer);
         writer.writeLong(commit.publishedMs());
+        if (commit.partitionBlobs().getBlobsCount() > 0) {
+          writer.writeBytes(commit.partitionBlobs().toByteArray());
+        }
       }
       case Command.CommitGap gap ->
           writer
@@ -281,7 +285,10 @@ final class CommandCodec {
               ContentHash.readFrom(reader),
               ContentHash.readFrom(reader),
               ContentHash.readFrom(reader),
-              reader.readLong());
+              reader.readLong(),
+              reader.getRemaining() > 0
+                  ? CheckpointLog.readManifest(reader)
+                  : CheckpointManifest.getDefaultInstance());
       case COMMIT_GAP ->
           new Command.CommitGap(
               reader.readVarLong(), reader.readLong(), reader.readLong(), reader.readLong());

@@ -40,8 +40,14 @@ class DiskErrorTest {
     PipelineCluster cluster =
         new PipelineCluster(1, 64 << 20, new Retention(5_000 * RETAINED_WINDOW_COUNT, 64 << 20, 0));
     TestSender sender = cluster.startSender("sender", 0, 2);
-    sender.sendWindows(0, 3);
-    cluster.waitUntil(sender::isResolved);
+    // The restart makes several files expire, and a new file reuses only one of them.
+    for (int window = 0; window < 3; window++) {
+      sender.sendWindows(window, window + 1);
+      cluster.waitUntil(sender::isResolved);
+      if (window == 0) {
+        restartNode(cluster);
+      }
+    }
 
     List<String> operations = new ArrayList<>();
     cluster.diskWrapper =

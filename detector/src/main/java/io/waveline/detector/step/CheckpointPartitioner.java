@@ -31,8 +31,13 @@ public final class CheckpointPartitioner {
    * @param encoded the checkpoint of the window before, or an empty array for the first window
    */
   public static PartitionedCheckpoint loadCheckpoint(byte[] encoded, WindowContext context) {
-    Checkpoint stored =
-        encoded.length == 0 ? new Checkpoint(context.startMs()) : Checkpoint.decode(encoded);
+    return loadCheckpoint(
+        encoded.length == 0 ? new Checkpoint(context.startMs()) : Checkpoint.decode(encoded),
+        context);
+  }
+
+  /** Like {@link #loadCheckpoint(byte[], WindowContext)}. It does not modify {@code stored}. */
+  public static PartitionedCheckpoint loadCheckpoint(Checkpoint stored, WindowContext context) {
     PartitionedCheckpoint state = splitCheckpoint(stored, context.previousTopology());
     return context.hasNewTopology() ? changeTopology(state, context) : state;
   }

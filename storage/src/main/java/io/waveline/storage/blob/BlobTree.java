@@ -38,8 +38,8 @@ final class BlobTree {
   /** Up to this size, members that seem to be down are tried from the first round on. */
   private static final int MAX_SMALL_CLUSTER_SIZE = PieceSender.FAN_OUT + 1;
 
-  /** Beyond this, the oldest incomplete transfer is dropped. */
-  private static final int MAX_TRANSFER_COUNT = 8;
+  /** Beyond this, the oldest incomplete transfer is dropped. All reducers send at the same time. */
+  private static final int MAX_TRANSFER_COUNT = 256;
 
   private record TransferId(int parentId, long parentKey) {}
 

@@ -2,6 +2,7 @@ package io.waveline.window.checkpoint;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.ContentHash;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -43,6 +44,13 @@ public final class Checkpoint {
 
     private Section getSection(int index) {
       return new Section(namePrefix + index, 1);
+    }
+  }
+
+  /** Names the checkpoint of one exporter partition or pod. */
+  public record PartId(PartKind kind, int index) {
+    private Section getSection() {
+      return kind.getSection(index);
     }
   }
 
@@ -135,15 +143,36 @@ public final class Checkpoint {
   public List<Checkpoint> readParts(PartKind kind) {
     return IntStream.iterate(
             0, index -> contents.containsKey(kind.getSection(index)), index -> index + 1)
-        .mapToObj(index -> readSection(kind.getSection(index), Checkpoint::decode).orElseThrow())
+        .mapToObj(index -> readPart(new PartId(kind, index)))
         .toList();
   }
 
   public void putParts(PartKind kind, List<byte[]> encodedParts) {
     for (int index = 0; index < encodedParts.size(); index++) {
-      byte[] part = encodedParts.get(index);
-      putSlice(kind.getSection(index), part, 0, part.length);
+      putPart(new PartId(kind, index), encodedParts.get(index));
     }
+  }
+
+  public void putPart(PartId id, byte[] encodedPart) {
+    putSlice(id.getSection(), encodedPart, 0, encodedPart.length);
+  }
+
+  public Checkpoint readPart(PartId id) {
+    return readSection(id.getSection(), Checkpoint::decode)
+        .orElseThrow(() -> new IllegalArgumentException("the checkpoint lacks " + id));
+  }
+
+  /** Returns the hash of the encoded part, if it is present. */
+  public Optional<ContentHash> hashPart(PartId id) {
+    return readSection(
+        id.getSection(),
+        reader -> ContentHash.of(reader.getBuffer(), reader.getPosition(), reader.getRemaining()));
+  }
+
+  /** Adds the sections of {@code other}, and returns this checkpoint. */
+  public Checkpoint putAll(Checkpoint other) {
+    contents.putAll(other.contents);
+    return this;
   }
 
   public List<Section> listSections() {

@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline.localizer;
 
+import io.waveline.cluster.pipeline.checkpoint.InProcessCheckpoints;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.HeaderRequests;
@@ -9,7 +10,6 @@ import io.waveline.cluster.pipeline.tree.TreeNode;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.WindowInputVersions;
-import io.waveline.common.Compression;
 import io.waveline.common.Windows;
 import io.waveline.coverage.ClosingHeaders;
 import io.waveline.detector.DrainAnalysis;
@@ -17,10 +17,8 @@ import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.Localizer;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.fabric.Topology;
-import io.waveline.storage.segment.SegmentContent;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
-import io.waveline.window.checkpoint.Checkpoint;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -37,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * the one before has ended, while that one is still being stored and committed.
  */
 final class StepRunner {
-  private static final long RETRY_DELAY_MS = 500;
-
   /** Fewer participants' counts arrive in less time than encoding them twice takes. */
   private static final int MIN_PARTIAL_COUNT_PARTICIPANTS = 5;
 
@@ -63,8 +59,10 @@ final class StepRunner {
   private final BooleanSupplier mayWorkAhead;
   private final Deque<WindowCommit> queue = new ArrayDeque<>();
 
-  /** The inputs of the next step, until both are there. */
-  private byte @Nullable [] nextCheckpoint;
+  private final InProcessCheckpoints checkpoints;
+
+  /** Whether the previous step has its output, or there is none. */
+  private boolean hasPreviousOutput = true;
 
   private @Nullable WindowContext nextContext;
 
@@ -76,8 +74,6 @@ final class StepRunner {
 
   /** Of the windows that have had no query, by their start. */
   private final Map<Long, CountRound> countRounds = new HashMap<>();
-
-  private InputCheckpoint nextInput;
 
   /** The last window whose model the owners were sent. */
   private long announcedWindowMs = ClusterState.NO_WINDOW;
@@ -100,7 +96,8 @@ final class StepRunner {
       HorizonTimer horizons,
       BooleanSupplier mayWorkAhead) {
     this.mayWorkAhead = mayWorkAhead;
-    this.nextInput = new InputCheckpoint(services.segments());
+    this.checkpoints =
+        new InProcessCheckpoints(services, assignment.attempt(), assignment.stepFailures());
     this.services = services;
     this.root = root;
     this.loads = loads;
@@ -119,22 +116,9 @@ final class StepRunner {
   /** Loads the last committed checkpoint. */
   void start() {
     CommittedWindow last = services.state().getLastWindow();
-    if (last == null) {
-      nextCheckpoint = new byte[0];
-      nextInput.setContent(SegmentContent.of(List.of(Compression.compress(nextCheckpoint))));
-      return;
+    if (last != null) {
+      loadNextContext(last.line().endMs());
     }
-
-    services
-        .blobs()
-        .fetch(
-            last.checkpointHash(),
-            compressed -> acceptCheckpoint(last.line().endMs(), compressed),
-            _ -> {
-              if (!closed) {
-                services.loop().schedule(RETRY_DELAY_MS, this::start);
-              }
-            });
   }
 
   /** Returns whether a frozen window is waiting for this node's own work. */
@@ -162,49 +146,13 @@ final class StepRunner {
     startNextStep();
   }
 
-  /**
-   * Tells the runner that all windows before {@code nextWindowMs} are committed, and none is
-   * frozen.
-   */
-  void onIdle(long nextWindowMs) {
-    nextInput.allowStoring(nextWindowMs);
-  }
+  /** The checkpoints follow the commits by themselves. */
+  void onIdle(long nextWindowMs) {}
 
   void close() {
     closed = true;
     drains.close();
-    nextInput.cancel();
-  }
-
-  private void acceptCheckpoint(long endMs, byte[] compressed) {
-    StepFailures.Remedy remedy = failures.getRemedy(endMs);
-    if (remedy.isReset()) {
-      offload(
-          endMs,
-          () -> {
-            Checkpoint whole = Checkpoint.decode(Compression.decompress(compressed));
-            Checkpoint reduced =
-                remedy == StepFailures.Remedy.RESET_DETECTOR
-                    ? whole.copyWithoutDetector(endMs)
-                    : whole.copyOpenAlarms(endMs);
-            return Compression.compress(reduced.encode());
-          },
-          reduced -> decodeCheckpoint(endMs, reduced));
-    } else {
-      decodeCheckpoint(endMs, compressed);
-    }
-  }
-
-  private void decodeCheckpoint(long endMs, byte[] compressed) {
-
-    offload(endMs, () -> SegmentContent.of(List.of(compressed)), nextInput::setContent);
-    offload(endMs, () -> Compression.decompress(compressed), this::setNextCheckpoint);
-    loadNextContext(endMs);
-  }
-
-  private void setNextCheckpoint(byte[] checkpoint) {
-    nextCheckpoint = checkpoint;
-    prepareStep();
+    checkpoints.close();
   }
 
   private void loadNextContext(long startMs) {
@@ -214,48 +162,51 @@ final class StepRunner {
         startMs,
         context -> {
           nextContext = context;
-          prepareStep();
+          loadCheckpoint();
         });
   }
 
-  private void prepareStep() {
-    byte[] checkpoint = nextCheckpoint;
+  private void loadCheckpoint() {
     WindowContext context = nextContext;
-    if (checkpoint != null && context != null) {
-      nextCheckpoint = null;
+    if (hasPreviousOutput && context != null && !closed) {
+      hasPreviousOutput = false;
       nextContext = null;
-      long historyId = services.membership().getHistoryId();
-      long startedMs = services.loop().getMonotonicMs();
-      offload(
-          context.startMs(),
-          () ->
-              services
-                  .stepFactory()
-                  .createLocalizer(
-                      context,
-                      checkpoint,
-                      new Parallelism(
-                          services.loop().getComputeExecutor(),
-                          services.loop().getComputeThreadCount()))
-                  .setHistoryId(historyId),
-          step -> {
-            horizons.setLatestHorizonMs(step.getHorizonMs());
-            preparationMs = services.loop().getMonotonicMs() - startedMs;
-            if (isDedicated) {
-              watchdog.recordPreparation(checkpoint.length, preparationMs);
-            }
-            // The first query of a frozen window carries the model itself.
-            if (queue.isEmpty()) {
-              announceModel(context.startMs(), step.getModel());
-            }
-            Optional<byte[]> nextModel = step.getNextModel();
-            completeStep(step, context);
-            // The indexes of the next model refer to this window's topology.
-            if (!WindowInputVersions.of(services.state(), context.getEndMs()).hasNewTopology()) {
-              nextModel.ifPresent(model -> announceModel(context.getEndMs(), model));
-            }
-          });
+      checkpoints.loadInput(context, checkpoint -> prepareStep(context, checkpoint));
     }
+  }
+
+  private void prepareStep(WindowContext context, byte[] checkpoint) {
+    long historyId = services.membership().getHistoryId();
+    long startedMs = services.loop().getMonotonicMs();
+    offload(
+        context.startMs(),
+        () ->
+            services
+                .stepFactory()
+                .createLocalizer(
+                    context,
+                    checkpoint,
+                    new Parallelism(
+                        services.loop().getComputeExecutor(),
+                        services.loop().getComputeThreadCount()))
+                .setHistoryId(historyId),
+        step -> {
+          horizons.setLatestHorizonMs(step.getHorizonMs());
+          preparationMs = services.loop().getMonotonicMs() - startedMs;
+          if (isDedicated) {
+            watchdog.recordPreparation(checkpoint.length, preparationMs);
+          }
+          // The first query of a frozen window carries the model itself.
+          if (queue.isEmpty()) {
+            announceModel(context.startMs(), step.getModel());
+          }
+          Optional<byte[]> nextModel = step.getNextModel();
+          completeStep(step, context);
+          // The indexes of the next model refer to this window's topology.
+          if (!WindowInputVersions.of(services.state(), context.getEndMs()).hasNewTopology()) {
+            nextModel.ifPresent(model -> announceModel(context.getEndMs(), model));
+          }
+        });
   }
 
   private void announceModel(long startMs, byte[] model) {
@@ -400,9 +351,7 @@ final class StepRunner {
   }
 
   private void handOverCheckpoint(WindowCommit window) {
-    window.setInputCheckpoint(nextInput);
-    nextInput.allowStoring(window.getStartMs());
-    nextInput = new InputCheckpoint(services.segments());
+    window.setCheckpoint(checkpoints.startWindow(window.getStartMs()));
   }
 
   private void acceptSummaries(WindowCommit window, InProcessStep step, List<byte[]> summaries) {
@@ -452,17 +401,20 @@ final class StepRunner {
           TreeRequest.withoutQuery(TreeRequest.Type.TIMINGS, attempt, window.getStartMs()),
           window.getTimer().expectOwnerTimings());
     }
-    InputCheckpoint next = nextInput;
-    // In a backlog the next step starts first, so that one core compresses while the owners work.
-    setNextCheckpoint(result.checkpoint());
+    checkpoints.storeOutput(
+        result,
+        () -> {
+          hasPreviousOutput = true;
+          loadCheckpoint();
+        });
     offload(
         window.getStartMs(),
         () ->
-            WindowCommit.Output.encode(result, hasFailed(window) ? failures.formatReason() : null),
-        output -> {
-          window.setOutput(output);
-          next.setContent(output.checkpoint());
-        });
+            WindowCommit.Output.encode(
+                result.verdict(),
+                result.rejected(),
+                hasFailed(window) ? failures.formatReason() : null),
+        window::setOutput);
   }
 
   private String getStageName(List<String> names, String defaultPrefix) {

@@ -1,24 +1,20 @@
 package io.waveline.cluster.pipeline.localizer;
 
+import io.waveline.cluster.pipeline.checkpoint.BlobUpload;
+import io.waveline.cluster.pipeline.checkpoint.WindowCheckpoint;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.FrozenMessages;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.protocol.WindowManifest.Part;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
-import io.waveline.common.Compression;
 import io.waveline.consensus.Lease;
 import io.waveline.coverage.ClosingHeaders;
 import io.waveline.detector.step.RejectedMessages;
-import io.waveline.detector.step.WindowResult;
-import io.waveline.storage.blob.BlobStore;
-import io.waveline.storage.segment.SegmentContent;
 import io.waveline.storage.segment.StoredSegment;
 import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.Verdict;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,33 +28,13 @@ final class WindowCommit {
   private static final Logger LOG = LoggerFactory.getLogger(WindowCommit.class);
   private static final long RETRY_DELAY_MS = 500;
 
-  /** Leaves room for the manifest. */
-  private static final long MAX_OUTPUT_BYTES = BlobStore.MAX_BYTES / 10 * 9;
-
-  /** The result of the step, encoded. The checkpoint is compressed, and in one part. */
-  record Output(
-      Verdict verdict,
-      EncodedBlob encodedVerdict,
-      SegmentContent checkpoint,
-      RejectedMessages rejected) {
+  /** The result of the step, without its checkpoint. */
+  record Output(Verdict verdict, EncodedBlob encodedVerdict, RejectedMessages rejected) {
     /** {@code failure} is why the window's messages were skipped, if they were. */
-    static Output encode(WindowResult result, @Nullable String failure) {
-      Verdict verdict = result.verdict();
-      if (failure != null) {
-        verdict = verdict.withWindow(verdict.window().withFailure(failure));
-      }
-      byte[] encodedVerdict = verdict.encode();
-      long byteCount = (long) result.checkpoint().length + encodedVerdict.length;
-      if (byteCount > MAX_OUTPUT_BYTES) {
-        throw new IllegalStateException(
-            "checkpoint and verdict have %d bytes; the limit is %d"
-                .formatted(byteCount, MAX_OUTPUT_BYTES));
-      }
-      return new Output(
-          verdict,
-          EncodedBlob.of(encodedVerdict),
-          SegmentContent.of(List.of(Compression.compress(result.checkpoint()))),
-          result.rejected());
+    static Output encode(Verdict verdict, RejectedMessages rejected, @Nullable String failure) {
+      Verdict published =
+          failure == null ? verdict : verdict.withWindow(verdict.window().withFailure(failure));
+      return new Output(published, EncodedBlob.of(published.encode()), rejected);
     }
   }
 
@@ -69,52 +45,22 @@ final class WindowCommit {
   private final WindowTimer timer;
   private @Nullable List<Part> parts;
   private List<Long> batchHashes = List.of();
-  private @Nullable InputCheckpoint inputCheckpoint;
+  private @Nullable WindowCheckpoint checkpoint;
   private @Nullable Output output;
   private @Nullable EncodedBlob manifest;
   private DrainReporter.CommitPart drains = DrainReporter.CommitPart.EMPTY;
   private Runnable onClose = () -> {};
   private ClosingHeaders closingHeaders = ClosingHeaders.NONE;
-
-  private final Upload checkpointUpload = new Upload();
-  private final Upload verdictAndManifestUpload = new Upload();
+  private final BlobUpload verdictAndManifestUpload;
 
   /** The write that the commit has waited for last. */
   private String awaitedWrite = "";
 
+  private boolean isEncoded;
   private boolean isStored;
   private boolean isNext;
   private boolean proposing;
   private boolean closed;
-
-  /** The sync of some blobs, repeated until it succeeds. */
-  private final class Upload {
-    @Nullable Lease lease;
-    boolean running;
-    boolean failing;
-
-    void startIfNeeded(BiConsumer<Consumer<Lease>, Consumer<String>> upload) {
-      if (lease != null || running) {
-        return;
-      }
-      running = true;
-      upload.accept(
-          granted -> {
-            lease = granted;
-            failing = false;
-            finish();
-          },
-          _ -> {
-            failing = true;
-            services.loop().schedule(RETRY_DELAY_MS, this::finish);
-          });
-    }
-
-    private void finish() {
-      running = false;
-      advance();
-    }
-  }
 
   WindowCommit(NodeServices services, long attempt, long startMs, WindowTimer timer) {
     this.timer = timer;
@@ -122,6 +68,7 @@ final class WindowCommit {
     this.attempt = attempt;
     this.startMs = startMs;
     this.frozenAtMs = services.loop().getMonotonicMs();
+    this.verdictAndManifestUpload = new BlobUpload(services.loop(), this::advance);
   }
 
   long getStartMs() {
@@ -136,9 +83,8 @@ final class WindowCommit {
   boolean isAwaitingStorage() {
     return output != null
         && parts != null
-        && (getStoredInput() == null
-            || checkpointUpload.failing
-            || verdictAndManifestUpload.failing);
+        && ((checkpoint != null && checkpoint.isAwaitingStorage())
+            || verdictAndManifestUpload.isFailing());
   }
 
   WindowTimer getTimer() {
@@ -156,9 +102,10 @@ final class WindowCommit {
     closingHeaders = headers;
   }
 
-  void setInputCheckpoint(InputCheckpoint checkpoint) {
-    inputCheckpoint = checkpoint;
-    checkpoint.setListener(this::advance);
+  /** Precedes {@link #setOutput}. */
+  void setCheckpoint(WindowCheckpoint windowCheckpoint) {
+    checkpoint = windowCheckpoint;
+    windowCheckpoint.setListener(this::advance);
   }
 
   /** Precedes {@link #setOutput}. {@code listener} runs once it is committed or abandoned. */
@@ -168,10 +115,6 @@ final class WindowCommit {
   }
 
   void setOutput(Output stepOutput) {
-    timer.finishStage(
-        "encoding",
-        (long) stepOutput.checkpoint().parts().getFirst().length
-            + stepOutput.encodedVerdict().content().length);
     output = stepOutput;
     advance();
   }
@@ -184,64 +127,69 @@ final class WindowCommit {
 
   void close() {
     closed = true;
-    if (inputCheckpoint != null) {
-      inputCheckpoint.cancel();
-    }
     onClose.run();
-  }
-
-  private @Nullable StoredSegment getStoredInput() {
-    return inputCheckpoint == null ? null : inputCheckpoint.getStored();
   }
 
   private void advance() {
     Output stepOutput = output;
-    if (closed || proposing || stepOutput == null) {
+    WindowCheckpoint stepCheckpoint = checkpoint;
+    if (closed || proposing || stepOutput == null || stepCheckpoint == null) {
       return;
     }
-    StoredSegment storedInput = getStoredInput();
-    if (manifest == null && parts != null && storedInput != null) {
+    if (!isEncoded && stepCheckpoint.isEncoded()) {
+      isEncoded = true;
+      timer.finishStage(
+          "encoding",
+          (long) stepCheckpoint.getBlobBytes() + stepOutput.encodedVerdict().content().length);
+    }
+    List<StoredSegment> inputs = stepCheckpoint.getInputSegments();
+    if (manifest == null && parts != null && inputs != null) {
       manifest =
           EncodedBlob.of(
               new WindowManifest(
-                      storedInput, parts, batchHashes, stepOutput.rejected(), closingHeaders)
+                      inputs.getFirst(),
+                      inputs.subList(1, inputs.size()),
+                      parts,
+                      batchHashes,
+                      stepOutput.rejected(),
+                      closingHeaders)
                   .encode());
     }
-    recordStorageProgress();
-    checkpointUpload.startIfNeeded(
-        (onSuccess, onFailure) ->
-            services
-                .blobs()
-                .disperse(stepOutput.checkpoint().parts().getFirst(), onSuccess, onFailure));
+    recordStorageProgress(stepCheckpoint);
     if (manifest == null) {
       return;
     }
     List<byte[]> blobs = List.of(stepOutput.encodedVerdict().content(), manifest.content());
     verdictAndManifestUpload.startIfNeeded(
         (onSuccess, onFailure) -> services.blobs().replicate(blobs, onSuccess, onFailure));
-    if (isNext && checkpointUpload.lease != null && verdictAndManifestUpload.lease != null) {
-      proposeCommit(
-          stepOutput, manifest, checkpointUpload.lease.intersect(verdictAndManifestUpload.lease));
+    Lease lease = verdictAndManifestUpload.getLease();
+    if (isNext && lease != null && stepCheckpoint.isStored()) {
+      proposeCommit(stepOutput, manifest, stepCheckpoint, lease);
     }
   }
 
   /** Names the write that held back the manifest, or else the checkpoint's if that ended last. */
-  private void recordStorageProgress() {
+  private void recordStorageProgress(WindowCheckpoint stepCheckpoint) {
     if (parts == null) {
       awaitedWrite = "segments";
     } else if (manifest == null) {
       awaitedWrite = "input checkpoint";
-    } else if (verdictAndManifestUpload.lease == null) {
+    } else if (verdictAndManifestUpload.getLease() == null) {
       awaitedWrite = awaitedWrite.isEmpty() ? "verdict" : awaitedWrite;
-    } else if (checkpointUpload.lease == null) {
-      awaitedWrite = "checkpoint";
+    } else if (!stepCheckpoint.isStored()) {
+      awaitedWrite = stepCheckpoint.isAwaitingReducers() ? "partitions" : "checkpoint";
     } else if (!isStored) {
       isStored = true;
       timer.finishStage("storage", services.loop().getMonotonicMs(), awaitedWrite);
     }
   }
 
-  private void proposeCommit(Output stepOutput, EncodedBlob encodedManifest, Lease blobLease) {
+  private void proposeCommit(
+      Output stepOutput,
+      EncodedBlob encodedManifest,
+      WindowCheckpoint stepCheckpoint,
+      Lease verdictLease) {
+    WindowCheckpoint.Stored stored = stepCheckpoint.getStored();
     proposing = true;
     LOG.debug("window {}: proposal {} ms after freezing", startMs, getAgeMs());
     Command.CommitWindow commit =
@@ -252,23 +200,21 @@ final class WindowCommit {
             stepOutput.verdict().advisoryChanges().stream()
                 .map(services.stateLog().getState()::adaptAdvisoryChange)
                 .toList(),
-            stepOutput.checkpoint().hash(),
+            stored.localizerBlobHash(),
             stepOutput.encodedVerdict().hash(),
             encodedManifest.hash(),
-            DrainTimer.getClusterTimeMs(services));
+            DrainTimer.getClusterTimeMs(services),
+            stored.manifest());
     services
         .stateLog()
         .propose(
             drains.observations().isEmpty()
                 ? commit
                 : new Command.CommitWindowWithDrains(commit, drains.observations()),
-            blobLease,
+            verdictLease.intersect(stored.lease()),
             result -> {
               if (result == CommandResult.UNKNOWN) {
-                // The leases may have expired.
-                checkpointUpload.lease = null;
-                verdictAndManifestUpload.lease = null;
-                services.loop().schedule(RETRY_DELAY_MS, this::resume);
+                services.loop().schedule(RETRY_DELAY_MS, () -> renewLeases(stepCheckpoint));
               }
             });
   }
@@ -279,7 +225,10 @@ final class WindowCommit {
     return reason == null || change.reason() != null ? change : change.withObjection(reason);
   }
 
-  private void resume() {
+  /** The proposal may have failed because a lease had expired. */
+  private void renewLeases(WindowCheckpoint stepCheckpoint) {
+    verdictAndManifestUpload.discardLease();
+    stepCheckpoint.renewLeases();
     proposing = false;
     advance();
   }

@@ -15,7 +15,8 @@ import java.util.TreeMap;
 /**
  * Lists the inputs of a committed window.
  *
- * @param checkpoint the compressed checkpoint that the window's step started from
+ * @param checkpoint the localizer's blob of the checkpoint that the window's step started from
+ * @param partitionCheckpoints the other blobs of that checkpoint
  * @param parts one for each owner that had messages
  * @param batchHashes of frozen batches, whose repeats need no index; at most {@link
  *     #MAX_BATCH_HASH_COUNT}
@@ -24,13 +25,17 @@ import java.util.TreeMap;
  */
 public record WindowManifest(
     StoredSegment checkpoint,
+    List<StoredSegment> partitionCheckpoints,
     List<Part> parts,
     List<Long> batchHashes,
     RejectedMessages rejected,
     ClosingHeaders closingHeaders) {
   public static final int MAX_BATCH_HASH_COUNT = 1 << 15;
 
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
+
+  /** Has no partition checkpoints. It is still written for a checkpoint of one blob. */
+  private static final int CLOSING_HEADERS_VERSION = 5;
 
   /** Has no closing headers. It is still written for a window without a horizon. */
   private static final int EXEMPTIONS_VERSION = 4;
@@ -124,18 +129,29 @@ public record WindowManifest(
 
   public WindowManifest withoutMessages() {
     return new WindowManifest(
-        checkpoint, List.of(), List.of(), new RejectedMessages(), ClosingHeaders.NONE);
+        checkpoint,
+        partitionCheckpoints,
+        List.of(),
+        List.of(),
+        new RejectedMessages(),
+        ClosingHeaders.NONE);
   }
 
   public byte[] encode() {
-    boolean hasHorizon = closingHeaders.horizonMs() > 0;
-    BinaryWriter writer = new BinaryWriter().writeByte(hasHorizon ? VERSION : EXEMPTIONS_VERSION);
+    int version =
+        !partitionCheckpoints.isEmpty()
+            ? VERSION
+            : closingHeaders.horizonMs() > 0 ? CLOSING_HEADERS_VERSION : EXEMPTIONS_VERSION;
+    BinaryWriter writer = new BinaryWriter().writeByte(version);
     writer.writeList(batchHashes, (hash, _) -> writer.writeLong(hash));
     rejected.writeTo(writer);
-    if (hasHorizon) {
+    if (version >= CLOSING_HEADERS_VERSION) {
       closingHeaders.writeTo(writer);
     }
     checkpoint.writeTo(writer);
+    if (version == VERSION) {
+      writer.writeList(partitionCheckpoints, StoredSegment::writeTo);
+    }
     parts.forEach(part -> part.writeTo(writer));
     return writer.toByteArray();
   }
@@ -155,9 +171,10 @@ public record WindowManifest(
                 ? RejectedMessages.readWithoutExemptions(reader)
                 : new RejectedMessages();
     ClosingHeaders closingHeaders =
-        version == VERSION ? ClosingHeaders.readFrom(reader) : ClosingHeaders.NONE;
+        version >= CLOSING_HEADERS_VERSION ? ClosingHeaders.readFrom(reader) : ClosingHeaders.NONE;
     return new WindowManifest(
         StoredSegment.readFrom(reader),
+        version == VERSION ? reader.readList(StoredSegment::readFrom) : List.of(),
         Part.readAll(reader),
         batchHashes,
         rejected,

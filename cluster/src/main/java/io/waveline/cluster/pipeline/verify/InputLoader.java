@@ -13,6 +13,7 @@ import io.waveline.storage.segment.StoredSegment;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class InputLoader {
   private final Set<ContentHash> fetchedHashes = new HashSet<>();
   private final LongSet missingIds = new LongOpenHashSet();
   private LongSet partIds = LongSet.of();
-  private byte[] compressedCheckpoint = {};
+  private final List<byte[]> checkpointBlobs = new ArrayList<>();
   private boolean hasRepeatedMessages;
 
   /** {@code onMessages} gets the counted messages of each segment, on the compute pool. */
@@ -48,8 +49,8 @@ public final class InputLoader {
     this.onFailure = onFailure;
   }
 
-  byte[] getCompressedCheckpoint() {
-    return compressedCheckpoint;
+  List<byte[]> getCheckpointBlobs() {
+    return checkpointBlobs;
   }
 
   /** Returns the hashes of the segments that were read. */
@@ -62,7 +63,10 @@ public final class InputLoader {
   }
 
   void loadInputs(long windowStartMs, WindowManifest manifest, Runnable onLoaded) {
-    addFetch(manifest.checkpoint(), true, content -> compressedCheckpoint = content);
+    addFetch(manifest.checkpoint(), true, checkpointBlobs::add);
+    manifest
+        .partitionCheckpoints()
+        .forEach(segment -> addFetch(segment, true, checkpointBlobs::add));
     loadMessages(windowStartMs, manifest.parts(), onLoaded);
   }
 

@@ -1,10 +1,10 @@
 package io.waveline.cluster.pipeline.verify;
 
+import io.waveline.cluster.pipeline.checkpoint.CheckpointBlobs;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.verify.Verification.Status;
 import io.waveline.cluster.state.CommittedWindow;
-import io.waveline.common.Compression;
 import io.waveline.coverage.ClosingHeaders;
 import io.waveline.detector.step.InProcessStep;
 import io.waveline.detector.step.WindowResult;
@@ -12,6 +12,7 @@ import io.waveline.detector.step.WindowWorker;
 import io.waveline.runtime.EventLoop;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
+import io.waveline.window.checkpoint.Checkpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -132,7 +133,9 @@ public final class WindowVerifier {
               .stepFactory()
               .createLocalizer(
                   context,
-                  Compression.decompress(inputs.getCompressedCheckpoint()),
+                  CheckpointBlobs.joinBlobs(inputs.getCheckpointBlobs())
+                      .map(Checkpoint::encode)
+                      .orElse(new byte[0]),
                   Parallelism.NONE)
               .setHistoryId(historyId)
               .setClosingHeaders(closingHeaders);

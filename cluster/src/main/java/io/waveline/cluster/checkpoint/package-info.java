@@ -1,0 +1,2 @@
+/** The messages that describe stored checkpoints. */
+package io.waveline.cluster.checkpoint;
