@@ -45,6 +45,23 @@ get_node_cpu_seconds() {
   get_cpu_seconds "${node_pids[@]}"
 }
 
+# Prints a line with the CPU nanoseconds and the name of each thread. usage: list_thread_times LABEL PID...
+list_thread_times() {
+  local pid task
+  for pid in "${@:2}"; do
+    for task in "/proc/$pid"/task/*; do
+      paste "$task/schedstat" "$task/comm" 2>/dev/null || true
+    done
+  done | awk -F '\t' -v label="$1" '{ split($1, times, " "); gsub(/[-# ]*[0-9]*[-]*$/, "", $2); print times[1] "\t" label " " $2 }'
+}
+
+# Prints the nanoseconds for each record that threads took between two outputs of list_thread_times.
+# usage: print_thread_costs EARLY_FILE LATE_FILE RECORDS
+print_thread_costs() {
+  awk -F '\t' "FILENAME == ARGV[1] { ns[\$2] -= \$1; next } { ns[\$2] += \$1 }
+    END { for (name in ns) if (ns[name] >= $3) printf \"%8.0f ns a record  %s\n\", ns[name] / ($3), name }" "$1" "$2" | sort -rn
+}
+
 # Prints the sum of the record counts in the window lines on standard input.
 count_records() {
   jq -s 'map(.record_count) | add'

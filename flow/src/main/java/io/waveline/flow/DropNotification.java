@@ -15,6 +15,9 @@ public record DropNotification(int ingressIfindex, int egressIfindex, int reason
   public static final int TRAFFIC_SHAPING = 261;
   public static final int UNKNOWN_BUFFER_REASON = 287;
 
+  static final int LENGTH = 3 * Integer.BYTES;
+  static final int REASON_OFFSET = 2 * Integer.BYTES;
+
   /** Returns whether the switch dropped the packet because of the traffic's volume. */
   public boolean isCausedByLoad() {
     return reason == NO_BUFFER_SPACE
@@ -25,7 +28,7 @@ public record DropNotification(int ingressIfindex, int egressIfindex, int reason
 
   /** Returns whether the entry is no notification, but holds other data of its message. */
   boolean isReserved() {
-    return SampleGap.isStatedBy(this) || SampleNumbers.areStatedBy(this);
+    return SampleGap.isStatedBy(this) || SampleNumbers.areStatedBy(reason);
   }
 
   void encode(BinaryWriter writer) {

@@ -1,10 +1,9 @@
 package io.waveline.flow;
 
+import io.waveline.common.BinaryWriter;
 import io.waveline.common.IpAddress;
 import io.waveline.common.LittleEndian;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -16,9 +15,12 @@ public final class FlowMessageWriter {
 
   private final FlowMessage message = new FlowMessage();
   private final RowWriter rows = new RowWriter();
-  private final List<InterfaceCounters> counters = new ArrayList<>();
-  private final List<DropNotification> drops = new ArrayList<>();
-  private final List<InterfaceName> names = new ArrayList<>();
+
+  // The encoded entries of each section.
+  private final BinaryWriter counters = new BinaryWriter();
+  private final BinaryWriter drops = new BinaryWriter();
+  private final BinaryWriter names = new BinaryWriter();
+
   private byte[] buffer = new byte[2048];
 
   private ExportProtocol protocol = ExportProtocol.IPFIX;
@@ -74,21 +76,21 @@ public final class FlowMessageWriter {
 
   /** Adds a counter sample. A message holds at most 65535. */
   public FlowMessageWriter addCounters(InterfaceCounters sample) {
-    counters.add(sample);
+    sample.encode(counters);
     return this;
   }
 
   /** Adds a drop notification, unless its reason is reserved. A message holds at most 65535. */
   public FlowMessageWriter addDropNotification(DropNotification notification) {
     if (!notification.isReserved()) {
-      drops.add(notification);
+      notification.encode(drops);
     }
     return this;
   }
 
   /** Adds an interface name. A message holds at most 65535. */
   public FlowMessageWriter addInterfaceName(InterfaceName name) {
-    names.add(name);
+    name.encode(names);
     return this;
   }
 
@@ -125,7 +127,7 @@ public final class FlowMessageWriter {
 
   /** States the {@link SampleNumbers} of all of the message's records, in their order. */
   public FlowMessageWriter addSampleNumbers(IntList numbers) {
-    SampleNumbers.addEntries(numbers, drops);
+    SampleNumbers.writeEntries(numbers, drops);
     return this;
   }
 
@@ -173,9 +175,10 @@ public final class FlowMessageWriter {
     }
     int capacity =
         MAX_HEADER_LENGTH
-            + CounterSection.COUNTERS.getLength(counters.size())
-            + CounterSection.DROPS.getLength(drops.size())
-            + CounterSection.NAMES.getLength(names.size())
+            + 3 * CounterSection.COUNT_LENGTH
+            + counters.size()
+            + drops.size()
+            + names.size()
             + rows.getMaxLength();
     if (capacity > buffer.length) {
       buffer = new byte[2 * capacity];
@@ -197,7 +200,7 @@ public final class FlowMessageWriter {
       LittleEndian.putShort(buffer, length, rows.getReverseRowCount());
       length += Short.BYTES;
     }
-    if (!counters.isEmpty() || !drops.isEmpty() || !names.isEmpty()) {
+    if (counters.size() + drops.size() + names.size() > 0) {
       flags |= MessageLayout.HAS_COUNTERS;
       length = CounterSection.COUNTERS.writeEntries(counters, buffer, length);
       if (selectVersion() > MessageLayout.EXTENDED_VERSION) {
@@ -222,7 +225,7 @@ public final class FlowMessageWriter {
   }
 
   private int selectVersion() {
-    if (rows.hasSampleDetails() || !drops.isEmpty() || !names.isEmpty()) {
+    if (rows.hasSampleDetails() || drops.size() + names.size() > 0) {
       return MessageLayout.VERSION;
     }
     if ((getRecordFlags() & MessageLayout.EXTENDED_FLAGS_MASK) != 0

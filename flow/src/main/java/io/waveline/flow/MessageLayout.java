@@ -133,13 +133,6 @@ final class MessageLayout {
     return (int) ((pairSums * 0x0001000100010001L) >>> 48);
   }
 
-  static boolean hasRareFields(byte[] data, int widthsOffset) {
-    return (data[widthsOffset + SOURCE_HIGH]
-            | data[widthsOffset + DESTINATION_HIGH]
-            | data[widthsOffset + TCP_SEQUENCE])
-        != 0;
-  }
-
   static int getAddressLength(int flags, int ipv6Flag) {
     return (flags & ipv6Flag) == 0 ? 4 : 16;
   }

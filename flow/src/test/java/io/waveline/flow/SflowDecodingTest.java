@@ -197,6 +197,27 @@ class SflowDecodingTest {
   }
 
   @Test
+  void keepsTheBaselineOfDropsOfEachOfManySources() {
+    for (int round = 1; round <= 2; round++) {
+      for (int source = 1; source <= 1_000; source++) {
+        long drops = round == 1 ? 10 : 10 + source;
+        byte[] sample = buildSflowStructure(1, encode(4, round, source, 1, round, drops, 7, 8, 0));
+        admission.accept(createDatagram(NOW_US, buildSflow(sample)));
+      }
+    }
+    assertThat(sink.messages.subList(1_000, 2_000)).extracting("droppedSampleCount").containsOnly(1);
+  }
+
+  @Test
+  void malformedDatagramLeavesItsDropsToTheNextOne() {
+    acceptDrops(admission, 900, 10);
+    byte[] sample = buildSflowStructure(1, encode(4, 1, 7, 1, 1000, 40, 7, 8, 0));
+    admission.accept(createDatagram(NOW_US, buildSflow(sample, encode(4, 1, 9_999))));
+    acceptDrops(admission, 1001, 40);
+    assertThat(sink.messages).extracting("droppedSampleCount").containsExactly(0, 30);
+  }
+
+  @Test
   void countsASharedDropCounterOnceBesideASourceWithoutDrops() {
     for (long[] sourceAndDrops :
         new long[][] {{1, 500}, {2, 500}, {3, 0}, {1, 540}, {3, 0}, {2, 540}}) {

@@ -88,6 +88,21 @@ class TemplateDecodingTest {
     assertThat(sink.messages.get(3).toByteArray()).isEqualTo(sink.messages.get(1).toByteArray());
   }
 
+  /** Ids 256 and 264 share the decoder's cache of checked sets. */
+  @Test
+  void eachSetOfAMessageUsesTheDefinitionsThatPrecedeIt() {
+    byte[] otherData = buildSet(264, encode(4, 7, 2000));
+    send(buildIpfix(OCTETS_TEMPLATE, buildIpfixTemplate(264, 2, 4, 1, 4), DATA, otherData));
+    send(
+        buildIpfix(
+            NOW_SECONDS, 2, 0, DATA, DATA, otherData, DATA, EXPORTER_OPTIONS, DATA, DATA, SWAPPED_TEMPLATE, DATA));
+    assertThat(sink.getOctets().subList(2, 9))
+        .containsExactly(1000L, 1000L, 2000L, 1000L, 1000L, 1000L, 3L);
+    assertThat(sink.records.subList(2, 9))
+        .extracting("samplingInterval")
+        .containsExactly(0, 0, 0, 0, 64, 64, 64);
+  }
+
   @Test
   void duplicateKeepsItsIdentityAcrossOptionsChanges() {
     byte[] optionsTemplate = buildIpfixOptionsTemplate(300, 149, 4, 34, 4);

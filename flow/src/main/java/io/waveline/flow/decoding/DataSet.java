@@ -2,10 +2,16 @@ package io.waveline.flow.decoding;
 
 import io.waveline.flow.FlowRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The fixed-length records of one set and what they need from their message; reused. */
 final class DataSet {
   static final long VARYING_INTERVAL = Long.MAX_VALUE;
+
+  /** With {@link #checkedVersion}: the template whose further sets need only their own bounds. */
+  @Nullable Template checkedTemplate;
+
+  long checkedVersion;
 
   byte[] data = {};
   int offset;

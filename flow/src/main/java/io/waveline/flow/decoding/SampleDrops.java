@@ -1,7 +1,6 @@
 package io.waveline.flow.decoding;
 
 import io.waveline.flow.decoding.SampleSources.Counters;
-import io.waveline.flow.decoding.SampleSources.Source;
 
 /**
  * Turns the cumulative {@code drops} of one sFlow agent into newly dropped samples. Some agents
@@ -26,13 +25,18 @@ final class SampleDrops {
   private double sharedCount;
   private double poolCount;
 
+  int getHighestDrops() {
+    return highestDrops;
+  }
+
   /**
-   * Returns the samples dropped since the last sample, or {@link #UNKNOWN}. A source's first value
+   * Returns the samples dropped since the last sample of the source in {@code slot}, or {@link #UNKNOWN}. A source's first value
    * is only a baseline, since the drops may be of any age.
    */
-  int countNewDrops(Source source, Counters sample, int interval) {
-    int sourceGrowth = sample.drops() - source.counters.drops();
-    if (source.hasSample && sourceGrowth < 0) {
+  int countNewDrops(SampleSources sources, int slot, Counters sample, int interval) {
+    Counters latest = sources.getCounters(slot);
+    int sourceGrowth = sample.drops() - latest.drops();
+    if (sources.hasSample(slot) && sourceGrowth < 0) {
       // The agent has restarted.
       highestDrops = sample.drops();
     }
@@ -41,12 +45,11 @@ final class SampleDrops {
       agentGrowth = Math.max(0, sample.drops() - highestDrops);
       highestDrops = sample.drops();
     }
-    boolean isLagging = sample.drops() - source.agentDrops < 0;
-    source.agentDrops = highestDrops;
+    boolean isLagging = sample.drops() - sources.getAgentDrops(slot) < 0;
     if (sample.drops() == 0) {
       return 0;
     }
-    if (!source.hasSample || sourceGrowth < 0) {
+    if (!sources.hasSample(slot) || sourceGrowth < 0) {
       return UNKNOWN;
     }
     remainingLagSamples = isLagging ? MEMORY_SAMPLE_COUNT : Math.max(0, remainingLagSamples - 1);
@@ -54,8 +57,8 @@ final class SampleDrops {
     sharedCount = DECAY * sharedCount + agentGrowth;
     poolCount =
         DECAY * poolCount
-            + (double) (sample.pool() - source.counters.pool()) / Math.max(1, interval)
-            - (sample.sequence() - source.counters.sequence());
+            + (double) (sample.pool() - latest.pool()) / Math.max(1, interval)
+            - (sample.sequence() - latest.sequence());
     return hasSeparateCounters() ? sourceGrowth : Math.min(sourceGrowth, agentGrowth);
   }
 

@@ -139,6 +139,15 @@ public final class SessionTable {
     prefetchedKey = sessions.loadSlot(key);
   }
 
+  /** Starts the cache misses of a stream's positions, if it has the usual template of that id. */
+  void prefetchPositions(long streamKey, int templateId) {
+    positions.prefetchStream(streamKey, templateId);
+    Template template = recentTemplates[templateId % recentTemplates.length];
+    if (template != null) {
+      validity.restarts.prefetchTemplate(TemplateValidity.computeKey(streamKey, template));
+    }
+  }
+
   Session get(long key) {
     return sessions.get(key);
   }

@@ -52,11 +52,9 @@ final class Sflow5Decoder {
   private final PacketHeaders headers = new PacketHeaders();
   private final SampledHeaderReader headerReader = new SampledHeaderReader();
   private final FlowRecord record = new FlowRecord();
-  private final SampleSources sources = new SampleSources();
+  private final DroppedSamples droppedSamples = new DroppedSamples();
   private final IntList sampleNumbers = new IntArrayList();
 
-  private SampleSources.Agent agent = new SampleSources.Agent();
-  private long droppedSampleCount;
   private boolean hasUnreadableSample;
 
   /** Whether the sampled packet is a control frame or a later fragment, which have no ports. */
@@ -91,7 +89,6 @@ final class Sflow5Decoder {
                       "unknown sFlow agent address type " + addressType);
             });
 
-    droppedSampleCount = 0;
     sampleNumbers.clear();
     hasUnreadableSample = false;
     long addressHash =
@@ -99,8 +96,7 @@ final class Sflow5Decoder {
     long subAgent = readUnsignedInt();
     long sequence = readUnsignedInt();
     long uptimeMs = readUnsignedInt();
-    agent =
-        sources.getAgent(
+    droppedSamples.startDatagram(
             SessionTable.computeKey(datagram, ExportProtocol.SFLOW5, subAgent, 0) + addressHash);
     writer.start(
         ExportProtocol.SFLOW5,
@@ -141,7 +137,7 @@ final class Sflow5Decoder {
     return writer.finish(
         FlowMessageWriter.hashPayload(data, datagram.offset, datagram.length),
         1,
-        (int) Math.min(droppedSampleCount, FlowMessage.MAX_RECORD_COUNT));
+        droppedSamples.finishDatagram(writer));
   }
 
   private void readCounterSample(boolean isExpanded) throws MalformedDatagramException {
@@ -153,13 +149,7 @@ final class Sflow5Decoder {
       sample.addStructure(type, position, limit - position);
       leaveStructure(outerLimit);
     }
-    sample
-        .toCounters()
-        .ifPresent(
-            counters -> {
-              writer.addCounters(counters);
-              sample.findName(counters.ifindex()).ifPresent(writer::addInterfaceName);
-            });
+    sample.writeTo(writer);
   }
 
   private void readFlowSample(boolean isExpanded) throws MalformedDatagramException {
@@ -204,12 +194,12 @@ final class Sflow5Decoder {
     int rateOffset = offset + 4 + width;
     record.samplingInterval = Math.max(0, BigEndian.getInt(data, rateOffset));
     sampleNumbers.add(SampleNumbers.encodeNumber(sourceId, BigEndian.getInt(data, offset)));
-    countDroppedSamples(
-        sources.getSource(agent, sourceId),
-        new SampleSources.Counters(
-            BigEndian.getInt(data, offset),
-            BigEndian.getInt(data, rateOffset + 4),
-            BigEndian.getInt(data, rateOffset + 8)));
+    droppedSamples.addSample(
+        sourceId,
+        BigEndian.getInt(data, offset),
+        BigEndian.getInt(data, rateOffset + 4),
+        BigEndian.getInt(data, rateOffset + 8),
+        record.samplingInterval);
     int input = readInterface(rateOffset + 12, isExpanded);
     int output = readInterface(rateOffset + 12 + width, isExpanded);
     record.ingressIfindex = input;
@@ -220,22 +210,6 @@ final class Sflow5Decoder {
     if (BigEndian.getInt(data, rateOffset + 12 + width) >>> (isExpanded ? 0 : 30)
         == DISCARDED_PACKET_FORMAT) {
       record.flags |= FlowRecord.NOT_FORWARDED;
-    }
-  }
-
-  private void countDroppedSamples(SampleSources.Source source, SampleSources.Counters sample) {
-    if (source.hasSample && sample.isObsoletedBy(source.counters)) {
-      // Another copy, or a later datagram, has stated its drops.
-      writer.markDropCountPartial();
-      return;
-    }
-    int dropCount = agent.drops.countNewDrops(source, sample, record.samplingInterval);
-    source.counters = sample;
-    source.hasSample = true;
-    if (dropCount == SampleDrops.UNKNOWN) {
-      writer.markDropCountPartial();
-    } else {
-      droppedSampleCount += dropCount;
     }
   }
 

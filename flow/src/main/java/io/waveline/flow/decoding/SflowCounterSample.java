@@ -3,6 +3,7 @@ package io.waveline.flow.decoding;
 import static io.waveline.flow.InterfaceCounters.UNAVAILABLE;
 
 import io.waveline.flow.BigEndian;
+import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
 import io.waveline.flow.InterfaceName;
 import java.util.Optional;
@@ -90,8 +91,16 @@ final class SflowCounterSample {
     }
   }
 
-  Optional<InterfaceName> findName(int ifindex) {
-    return InterfaceName.parse(ifindex, data, nameOffset, nameLimit);
+  /** Adds the counters and the port's name, if the sample has them. */
+  void writeTo(FlowMessageWriter writer) {
+    Optional<InterfaceCounters> counters = toCounters();
+    if (counters.isPresent()) {
+      writer.addCounters(counters.get());
+      if (nameLimit > nameOffset) {
+        InterfaceName.parse(counters.get().ifindex(), data, nameOffset, nameLimit)
+            .ifPresent(writer::addInterfaceName);
+      }
+    }
   }
 
   /** Returns nothing for a sample without generic counters, such as one of a VLAN or a CPU. */

@@ -3,7 +3,6 @@ package io.waveline.flow.decoding;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 
 /**
@@ -30,7 +29,7 @@ final class StreamPositions {
   private static final int MAX_POSITION_COUNT = 4 * SessionTable.MAX_SESSIONS;
 
   /** By stream: the export second in the high half, and the least next sequence number. */
-  private final Long2LongOpenHashMap positions = new Long2LongOpenHashMap();
+  private final PositionMap positions = new PositionMap();
 
   /** The streams whose position an earlier process saved, and that have not been heard since. */
   private final LongOpenHashSet restoredStreams = new LongOpenHashSet();
@@ -42,6 +41,13 @@ final class StreamPositions {
   /** Returns a number that increases when the saved positions are too old to show a restart. */
   long getRevision() {
     return revision;
+  }
+
+  /** Starts the cache misses of {@link #recordMessage}. */
+  void prefetchStream(long streamKey, int templateId) {
+    positions.prefetchSlot(streamKey);
+    positions.prefetchSlot(computeCounterKey(streamKey, MARKER_ID));
+    positions.prefetchSlot(computeCounterKey(streamKey, templateId));
   }
 
   /**

@@ -14,6 +14,7 @@ import io.waveline.flow.FlowRecord;
 import io.waveline.flow.decoding.TemplateValidity.State;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,10 @@ final class TemplateDecoder {
   private final SessionTransaction transaction;
   private final FlowMessageWriter writer;
   private final BiConsumer<IpAddress, String> warnings;
-  private final DataSet dataSet = new DataSet();
+
+  /** By the low bits of the template id. A dual-stack exporter alternates between short sets. */
+  private final DataSet[] dataSets = Stream.generate(DataSet::new).limit(8).toArray(DataSet[]::new);
+
   private final Long2LongOpenHashMap optionUpdates = new Long2LongOpenHashMap();
 
   /** Holds the records of one set without their variable-length fields; see {@link Field}. */
@@ -43,6 +47,12 @@ final class TemplateDecoder {
 
   // The message being decoded.
   private Datagram datagram = new Datagram();
+  private DataSet dataSet = dataSets[0];
+  private long exportTimeMs;
+
+  /** Increases with each message, and with each set that can change a template or an option. */
+  private long definitionsVersion;
+
   private long sessionKey;
   private boolean usesOwnTemplates;
 
@@ -82,8 +92,8 @@ final class TemplateDecoder {
     requireLength("the message header", headerLength, length);
     int body = datagram.offset + headerLength;
     headerUptimeMs = getInt(data, datagram.offset + 4);
-    long exportTimeMs = getUnsignedInt(data, body - 12) * 1000;
-    dataSet.exportTimeMs = exportTimeMs;
+    exportTimeMs = getUnsignedInt(data, body - 12) * 1000;
+    definitionsVersion++;
     sequence = getInt(data, body - 8);
     this.datagram = datagram;
     this.isFirstAttempt = isFirstAttempt;
@@ -94,11 +104,12 @@ final class TemplateDecoder {
     sessionKey =
         SessionTable.computeKey(datagram, protocol, domain, datagram.sourcePort)
             + (isIpfix ? datagram.collectorPort : 0);
-    sessions.prefetchSession(sessionKey);
-    long payloadHash = FlowMessageWriter.hashPayload(data, datagram.offset, datagram.length);
-    Netflow9Stream stream = isIpfix ? null : sourcePorts.findStream(datagram, domain, sequence);
     streamKey = isIpfix ? sessionKey : SourcePorts.computeKey(datagram, domain);
     int templateId = findFirstTemplateId(data, body, datagram.offset + length);
+    sessions.prefetchSession(sessionKey);
+    sessions.prefetchPositions(streamKey, templateId);
+    long payloadHash = FlowMessageWriter.hashPayload(data, datagram.offset, datagram.length);
+    Netflow9Stream stream = isIpfix ? null : sourcePorts.findStream(datagram, domain, sequence);
     hasExporterRestarted =
         sessions.positions.detectRestart(
             streamKey, templateId, sequence, exportTimeMs / 1000, getUptimeMs());
@@ -223,6 +234,12 @@ final class TemplateDecoder {
       set += setLength;
       setCount++;
       if (setId >= Template.MIN_ID) {
+        dataSet = dataSets[setId & (dataSets.length - 1)];
+        if (readRepeatedSet(setId, start, set)) {
+          continue;
+        }
+        dataSet.checkedTemplate = null;
+        dataSet.exportTimeMs = exportTimeMs;
         writer.addTemplateId(setId);
         Template template = transaction.findTemplate(setId);
         if (template == null || !checkTemplate(template, start, set)) {
@@ -233,6 +250,7 @@ final class TemplateDecoder {
       } else if (isIpfix
           ? setId == Template.IPFIX_TEMPLATE_SET || setId == Template.IPFIX_OPTIONS_SET
           : setId <= Template.NETFLOW9_OPTIONS_SET) {
+        definitionsVersion++;
         readTemplateSet(setId, data, start, set);
       } else {
         undecodedBytes += set - start;
@@ -241,13 +259,28 @@ final class TemplateDecoder {
     return undecodedBytes;
   }
 
+  /** Reads a set whose template an earlier set has checked. Returns false for any other. */
+  private boolean readRepeatedSet(int setId, int offset, int limit) {
+    Template template = dataSet.checkedTemplate;
+    if (dataSet.checkedVersion != definitionsVersion
+        || template == null
+        || template.id != setId
+        || template.hasPartialRecord(datagram.data, offset, limit)) {
+      return false;
+    }
+    dataSet.offset = offset;
+    dataSet.recordCount = (limit - offset) / dataSet.recordLength;
+    template.readFlowRecords((FlowLayout) template.layout, dataSet, writer);
+    return true;
+  }
+
   /** Returns whether {@code template} may decode the set, and flags the message if in doubt. */
   private boolean checkTemplate(Template template, int offset, int limit)
       throws MalformedDatagramException {
     long key = TemplateValidity.computeKey(streamKey, template);
     if (isFirstAttempt) {
       sessions.validity.restarts.recordData(
-          streamKey, key, sequence, dataSet.exportTimeMs / 1000, getUptimeMs());
+          streamKey, key, sequence, exportTimeMs / 1000, getUptimeMs());
     }
     State state = sessions.validity.getState(key);
     if (state == State.STALE
@@ -306,11 +339,17 @@ final class TemplateDecoder {
       throws MalformedDatagramException {
     prepareDataSet(template, data, offset, limit);
     if (template.layout instanceof FlowLayout layout) {
-      if (isTemplateConfirmed) {
-        sessions.validity.recordConfirmedSet(template, layout, dataSet);
+      if (isTemplateConfirmed
+          && !sessions.validity.recordConfirmedSet(template, layout, dataSet)
+          && !template.hasVariableLength()
+          && !layout.timing().hasNtpTime()
+          && dataSet.flags == 0) {
+        dataSet.checkedTemplate = template;
+        dataSet.checkedVersion = definitionsVersion;
       }
       template.readFlowRecords(layout, dataSet, writer);
     } else if (template.layout instanceof OptionsLayout layout) {
+      definitionsVersion++;
       readOptionsRecords(layout, template.octetField);
     }
   }
@@ -375,8 +414,7 @@ final class TemplateDecoder {
     }
     dataSet.setOptions(options, sharedOptions, templateId, domain);
     resolveUptime(timing, options.bootTimeMs);
-    if ((timing.start().isNtp() || timing.end().isNtp())
-        && ntpFractions.classifySet(sessionKey, timing, dataSet)) {
+    if (timing.hasNtpTime() && ntpFractions.classifySet(sessionKey, timing, dataSet)) {
       warnings.accept(datagram.getSourceAddress(), NtpFractions.WARNING);
     }
   }

@@ -19,7 +19,7 @@ final class TemplateRestarts {
   final CounterWraps wraps = new CounterWraps();
 
   /** The export second of the latest data in the high half, and its sequence number. */
-  private final Long2LongOpenHashMap positions = new Long2LongOpenHashMap();
+  private final PositionMap positions = new PositionMap();
 
   private final LongSet restartedKeys = new LongOpenHashSet();
 
@@ -30,6 +30,11 @@ final class TemplateRestarts {
 
   /** The templates that several counters share, so that their numbers show no restart. */
   private final LongSet interleavedKeys = new LongOpenHashSet();
+
+  /** Starts the cache misses of {@link #recordData}. */
+  void prefetchTemplate(long key) {
+    positions.prefetchSlot(key);
+  }
 
   void recordDefinition(long key, int sequence) {
     restartedKeys.remove(key);

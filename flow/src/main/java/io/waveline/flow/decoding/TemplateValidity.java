@@ -91,12 +91,15 @@ final class TemplateValidity {
     }
   }
 
-  void recordConfirmedSet(Template template, FlowLayout layout, DataSet set) {
-    if (set.recordCount > 0 && constantDefects.getOrDefault(template.hashCode(), Boolean.TRUE)) {
+  /** Returns whether further sets of {@code template} must be recorded too. */
+  boolean recordConfirmedSet(Template template, FlowLayout layout, DataSet set) {
+    boolean mayHaveDefect = constantDefects.getOrDefault(template.hashCode(), Boolean.TRUE);
+    if (set.recordCount > 0 && mayHaveDefect) {
       constantDefects.put(
           template.hashCode(),
           Boolean.valueOf(RecordDefects.countImpossibleRecords(layout, set) == set.recordCount));
     }
+    return mayHaveDefect;
   }
 
   /** Counts a set of a restored template, and returns whether it is one of its first. */

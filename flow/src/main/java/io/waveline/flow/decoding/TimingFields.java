@@ -39,6 +39,10 @@ record TimingFields(
         && !bootTimeMs.isPresent();
   }
 
+  boolean hasNtpTime() {
+    return start.isNtp() || end.isNtp();
+  }
+
   /** Returns the latest uptime in the records of {@code set}. */
   int findLatestUptimeMs(DataSet set) {
     Field field = (end.encoding() == Encoding.UPTIME ? end : start).field();
