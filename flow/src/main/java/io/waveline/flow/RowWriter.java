@@ -278,7 +278,8 @@ final class RowWriter {
           words[row + AGE_WORD]
               | Long.compress(words[row + INTERFACES_WORD], interfacesMask) << interfacesShift,
           ageAndInterfacesWidth);
-      output.writeShortRun(Long.compress(words[row + PORTS_AND_EXPONENTS_WORD], portsMask), portsWidth);
+      output.writeShortRun(
+          Long.compress(words[row + PORTS_AND_EXPONENTS_WORD], portsMask), portsWidth);
       if (sequenceWidth > 0) {
         output.writeBits(words[row + TCP_SEQUENCE_WORD], sequenceWidth);
       }
@@ -300,8 +301,11 @@ final class RowWriter {
       output.writeBits(words[row + DESTINATION_WORD] ^ baseLow, buffer[offset + DESTINATION_LOW]);
       output.writeBits(words[row + ATTRIBUTES_WORD] ^ attributeBase, buffer[offset + ATTRIBUTES]);
       output.writeBits(words[row + AGE_WORD], buffer[offset + AGE]);
-      output.writeBits(Long.compress(words[row + INTERFACES_WORD], interfacesMask), Long.bitCount(interfacesMask));
-      output.writeShortRun(Long.compress(words[row + PORTS_AND_EXPONENTS_WORD], portsMask), portsWidth);
+      output.writeBits(
+          Long.compress(words[row + INTERFACES_WORD], interfacesMask),
+          Long.bitCount(interfacesMask));
+      output.writeShortRun(
+          Long.compress(words[row + PORTS_AND_EXPONENTS_WORD], portsMask), portsWidth);
       output.writeBits(words[row + SOURCE_HIGH_WORD] ^ baseHigh, buffer[offset + SOURCE_HIGH]);
       output.writeBits(
           words[row + DESTINATION_HIGH_WORD] ^ baseHigh, buffer[offset + DESTINATION_HIGH]);

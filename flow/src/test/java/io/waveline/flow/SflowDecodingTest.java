@@ -205,7 +205,9 @@ class SflowDecodingTest {
         admission.accept(createDatagram(NOW_US, buildSflow(sample)));
       }
     }
-    assertThat(sink.messages.subList(1_000, 2_000)).extracting("droppedSampleCount").containsOnly(1);
+    assertThat(sink.messages.subList(1_000, 2_000))
+        .extracting("droppedSampleCount")
+        .containsOnly(1);
   }
 
   @Test

@@ -95,7 +95,18 @@ class TemplateDecodingTest {
     send(buildIpfix(OCTETS_TEMPLATE, buildIpfixTemplate(264, 2, 4, 1, 4), DATA, otherData));
     send(
         buildIpfix(
-            NOW_SECONDS, 2, 0, DATA, DATA, otherData, DATA, EXPORTER_OPTIONS, DATA, DATA, SWAPPED_TEMPLATE, DATA));
+            NOW_SECONDS,
+            2,
+            0,
+            DATA,
+            DATA,
+            otherData,
+            DATA,
+            EXPORTER_OPTIONS,
+            DATA,
+            DATA,
+            SWAPPED_TEMPLATE,
+            DATA));
     assertThat(sink.getOctets().subList(2, 9))
         .containsExactly(1000L, 1000L, 2000L, 1000L, 1000L, 1000L, 3L);
     assertThat(sink.records.subList(2, 9))

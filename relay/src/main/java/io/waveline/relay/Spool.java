@@ -25,10 +25,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A bounded queue of chunks in append-only files, for one writer and one reader. A file is deleted
- * when all its messages have an outcome, or, oldest first, to stay within the bound. After a
- * restart the remaining files are read again. While the disk refuses writes or is stalled, chunks
- * pass through memory, and are written as soon as it accepts them again. A failed read leaves the
- * reader at its position.
+ * or reused when all its messages have an outcome, and deleted, oldest first, to stay within the
+ * bound. After a restart the remaining files are read again. While the disk refuses writes or is
+ * stalled, chunks pass through memory, and are written as soon as it accepts them again. A failed
+ * read leaves the reader at its position.
  */
 final class Spool {
   static final String DIRECTORY = "spool";
@@ -57,6 +57,12 @@ final class Spool {
     int chunkCount;
     boolean precedesClockStep;
 
+    /** Whether it was a spare file, so that earlier chunks follow its end until it is truncated. */
+    boolean isReused;
+
+    /** Whether {@link #sync} has yet to close it. */
+    boolean isOpen;
+
     /** The chunks from {@link #readPosition} on, if the reader had caught up at their write. */
     final Deque<SpoolChunk> cachedChunks = new ArrayDeque<>();
 
@@ -72,6 +78,7 @@ final class Spool {
   private final DiskWorker worker = new DiskWorker(WRITE_TIMEOUT_MS);
   private final long maxBytes;
   private final SkippedArchive archive;
+  private final SpareFiles spares;
   private final Deque<SpoolFile> readFiles = new ArrayDeque<>();
   private final Deque<SpoolFile> unreadFiles = new ArrayDeque<>();
   private final Deque<SpoolChunk> memoryChunks = new ArrayDeque<>();
@@ -82,7 +89,7 @@ final class Spool {
   /** By the window of their last message: read chunks that only the sender still has. */
   private final NavigableMap<Long, Long> evictedBytesByWindow = new TreeMap<>();
 
-  private final List<Disk.File> sealedHandles = new ArrayList<>();
+  private final List<OpenFile> sealedFiles = new ArrayList<>();
   private @Nullable OpenFile output;
   private @Nullable SpoolFile failingFile;
   private long reservedBytes;
@@ -113,6 +120,7 @@ final class Spool {
     this.disk = disk;
     this.maxBytes = maxBytes;
     archive = new SkippedArchive(disk, worker);
+    spares = new SpareFiles(disk, worker);
     for (String name : disk.list(DIRECTORY)) {
       if (FILE_NAME.matcher(name).matches()) {
         String path = DIRECTORY + "/" + name;
@@ -192,7 +200,11 @@ final class Spool {
       SpoolFile file = unreadFiles.getFirst();
       if (file.readPosition < file.size) {
         try {
-          return readChunk(file);
+          SpoolChunk chunk = readChunk(file);
+          if (chunk != null) {
+            return chunk;
+          }
+          file.readPosition = file.size;
         } catch (CorruptChunkException | NoSuchFileException failure) {
           skipRemainder(file, failure.toString());
         } catch (IOException failure) {
@@ -316,41 +328,59 @@ final class Spool {
           file.summary.messageCount == 0
               ? null
               : archive.findOverlap(file.summary.firstExportTimeMs, file.summary.lastExportTimeMs);
-      if (span == null) {
-        deleteOldestFile(readFiles);
-      } else {
+      if (span != null) {
         archive.moveFile(file.path, file.size, span);
         diskBytes -= readFiles.removeFirst().size;
+      } else if (!file.isOpen
+          && !isWriteFailing
+          // A growing spool uses up the spare files long before it reaches its bound.
+          && spares.addFile(file.path, file.size, maxBytes / 2 - diskBytes - getArchivedBytes())) {
+        diskBytes -= readFiles.removeFirst().size;
+      } else {
+        deleteOldestFile(readFiles);
       }
     }
   }
 
   /** Makes appended chunks durable without blocking the writer. Calls must not overlap. */
   void sync() throws IOException {
-    List<Disk.File> sealed;
+    List<OpenFile> sealed;
     OpenFile current;
     long fileNumber;
+    long spareCount;
+    boolean hasUnsyncedName;
     synchronized (this) {
-      sealed = List.copyOf(sealedHandles);
+      sealed = List.copyOf(sealedFiles);
       current = output;
       fileNumber = nextFileNumber;
+      spareCount = spares.getAddedCount();
+      hasUnsyncedName = fileNumber > firstUnsyncedFileNumber || spares.hasUnsyncedName();
     }
-    for (Disk.File handle : sealed) {
+    for (OpenFile opened : sealed) {
       // After a failure the remaining files wait for the next call. A failed sync is not repeated,
       // because the kernel has discarded the file's dirty pages.
       synchronized (this) {
-        sealedHandles.removeFirst();
+        sealedFiles.removeFirst();
       }
-      try (handle) {
+      try (Disk.File handle = opened.handle()) {
         handle.sync();
+        if (opened.file().isReused) {
+          handle.truncate(opened.file().size);
+        }
+      }
+      synchronized (this) {
+        opened.file().isOpen = false;
       }
     }
     if (current != null) {
       current.handle().sync();
     }
-    if (fileNumber > firstUnsyncedFileNumber) {
+    if (hasUnsyncedName) {
       disk.syncDirectory(DIRECTORY);
       firstUnsyncedFileNumber = fileNumber;
+      synchronized (this) {
+        spares.markNamesSynced(spareCount);
+      }
     }
   }
 
@@ -386,6 +416,9 @@ final class Spool {
       sealOutput();
     }
     sync();
+    synchronized (this) {
+      spares.deleteAll();
+    }
   }
 
   synchronized long getSizeBytes() {
@@ -484,6 +517,9 @@ final class Spool {
           && output.file().size >= Math.min(MAX_FILE_BYTES, maxBytes / MIN_FILE_COUNT)) {
         sealOutput();
       }
+      if (isWriteFailing) {
+        spares.deleteAll();
+      }
       long requiredFreeBytes = length + Math.min(reservedBytes, diskBytes);
       archive.shrinkTo(
           // A full disk may be why the last write failed.
@@ -505,7 +541,13 @@ final class Spool {
       }
       OpenFile target = output != null ? output : openOutput();
       long position = target.file().size;
-      worker.runAction(() -> writeChunks(target.handle(), position, chunks, length));
+      worker.runAction(
+          () -> {
+            writeChunks(target.handle(), position, chunks, length);
+            if (target.file().isReused) {
+              SpoolChunk.writeEndMarker(target.handle(), position + length);
+            }
+          });
       if (unreadFiles.size() == 1 && target.file().readPosition == target.file().size) {
         target.file().cachedChunks.addAll(chunks);
       }
@@ -538,6 +580,8 @@ final class Spool {
 
   private OpenFile openOutput() throws IOException {
     SpoolFile file = new SpoolFile("%s/%018d".formatted(DIRECTORY, nextFileNumber++), 0);
+    file.isReused = spares.takeFile(file.path);
+    file.isOpen = true;
     OpenFile opened = new OpenFile(file, worker.runWork(() -> disk.open(file.path)));
     unreadFiles.add(file);
 
@@ -557,7 +601,7 @@ final class Spool {
 
   private void sealOutput() {
     if (output != null) {
-      sealedHandles.add(output.handle());
+      sealedFiles.add(output);
       output = null;
     }
   }
@@ -577,12 +621,16 @@ final class Spool {
     file.readPosition = file.size;
   }
 
-  private SpoolChunk readChunk(SpoolFile file) throws IOException {
+  /** Returns null at an end marker. */
+  private @Nullable SpoolChunk readChunk(SpoolFile file) throws IOException {
     SpoolChunk chunk = file.cachedChunks.poll();
     if (chunk == null) {
       try (Disk.File handle = disk.openForReading(file.path)) {
         chunk = SpoolChunk.read(handle, file.readPosition);
       }
+    }
+    if (chunk == null) {
+      return null;
     }
     file.summary.addChunk(file.readPosition, chunk);
     file.readPosition += chunk.length();

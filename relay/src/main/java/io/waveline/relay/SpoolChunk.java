@@ -6,6 +6,7 @@ import io.waveline.flow.FlowMessage;
 import io.waveline.runtime.Disk;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 record SpoolChunk(
     byte[] data, int length, long firstExportTimeMs, int messageCount, long recordCount) {
   static final int VERSION = 2;
+
+  /** A chunk header with the length 0. What follows it remains from the file's previous use. */
+  private static final byte[] END_MARKER = {VERSION, 0, 0, 0, 0};
 
   private static final int LENGTH_OFFSET = 1;
   private static final int CHECKSUM_OFFSET = 5;
@@ -61,13 +65,24 @@ record SpoolChunk(
     return new SpoolChunk(data, length, firstExportTimeMs, messageCount, recordCount);
   }
 
-  /** Throws {@link CorruptChunkException} if the chunk at {@code position} is torn or corrupt. */
-  static SpoolChunk read(Disk.File file, long position) throws IOException {
+  static void writeEndMarker(Disk.File file, long position) throws IOException {
+    file.write(position, END_MARKER, 0, END_MARKER.length);
+  }
+
+  /**
+   * Returns null at an end marker. Throws {@link CorruptChunkException} if the chunk at {@code
+   * position} is torn or corrupt.
+   */
+  static @Nullable SpoolChunk read(Disk.File file, long position) throws IOException {
     long remainingBytes = file.getSize() - position;
-    int length =
+    byte[] header =
         remainingBytes < CHECKSUM_OFFSET
-            ? 0
-            : LittleEndian.getInt(file.read(position, CHECKSUM_OFFSET), LENGTH_OFFSET);
+            ? new byte[CHECKSUM_OFFSET]
+            : file.read(position, CHECKSUM_OFFSET);
+    if (Arrays.equals(header, END_MARKER)) {
+      return null;
+    }
+    int length = LittleEndian.getInt(header, LENGTH_OFFSET);
     if (length < MESSAGES_OFFSET || length > remainingBytes) {
       throw new CorruptChunkException(
           "invalid chunk length " + length + " at position " + position);
@@ -83,7 +98,7 @@ record SpoolChunk(
   static @Nullable SpoolChunk readNext(InputStream input) throws IOException {
     input.mark(CHECKSUM_OFFSET);
     byte[] header = input.readNBytes(CHECKSUM_OFFSET);
-    if (header.length == 0) {
+    if (header.length == 0 || Arrays.equals(header, END_MARKER)) {
       return null;
     }
     input.reset();

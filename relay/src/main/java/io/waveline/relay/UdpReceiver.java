@@ -72,6 +72,7 @@ final class UdpReceiver implements Closeable {
   private int batchCollectorPort;
   private int nextSocketIndex;
   private boolean hasWarnedOfDrops;
+  private volatile boolean wereSocketsEmpty;
   private volatile long latestToken;
   private volatile long lastDrainUs = getMonotonicUs();
   private volatile long blockDeadlineUs = getMonotonicUs();
@@ -132,8 +133,7 @@ final class UdpReceiver implements Closeable {
     for (; next == null; next = filledBlocks.poll()) {
       if (readSockets(filledBlocks::isEmpty) && filledBlocks.isEmpty()) {
         LockSupport.parkNanos(pauseNs);
-        long remainingUs = Math.max(0, blockDeadlineUs - getMonotonicUs());
-        var _ = UdpSocket.awaitReadable(sockets, (int) Math.ceilDiv(remainingUs, 1000));
+        awaitInput((int) Math.ceilDiv(Math.max(0, blockDeadlineUs - getMonotonicUs()), 1000));
       }
     }
     return next;
@@ -152,7 +152,14 @@ final class UdpReceiver implements Closeable {
     if (lastDrainUs == initialDrainUs) {
       drainSockets();
     }
-    var _ = UdpSocket.awaitReadable(sockets, BLOCK_INTERVAL_MS);
+    awaitInput(BLOCK_INTERVAL_MS);
+  }
+
+  /** Polling all sockets costs as much as reading 20 datagrams, so steady traffic omits it. */
+  private void awaitInput(int timeoutMs) {
+    if (wereSocketsEmpty) {
+      var _ = UdpSocket.awaitReadable(sockets, timeoutMs);
+    }
   }
 
   /** Queues the waiting datagrams as far as there is room, in at least one block. */
@@ -174,6 +181,7 @@ final class UdpReceiver implements Closeable {
     long token = latestToken;
     long pollUs = getMonotonicUs();
     BitSet unread = UdpSocket.awaitReadable(sockets, 0);
+    wereSocketsEmpty = unread.isEmpty();
     for (int turn = 0;
         turn < sockets.size() && storeBatch() && mayContinue.getAsBoolean();
         turn++) {

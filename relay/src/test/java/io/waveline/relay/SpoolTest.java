@@ -50,6 +50,72 @@ class SpoolTest {
     }
   }
 
+  /** Fills and resolves a file of 1.5 MB, so that the next file reuses it. */
+  private Spool createSpoolWithSpareFile() throws IOException {
+    disk.wipe();
+    Spool spool = new Spool(disk, 64 << 20);
+    BinaryWriter messages = createMessages(15_000);
+    listRange(0, 100).forEach(timeMs -> spool.append(encodeChunk(timeMs, timeMs, messages)));
+    assertThat(readWatermarks(spool)).hasSize(100);
+    spool.sync();
+    appendChunks(spool, 100, 200);
+    assertThat(readWatermarks(spool)).hasSize(100);
+    spool.deleteResolvedFiles(100);
+    assertThat(disk.list(Spool.DIRECTORY)).anyMatch(name -> name.endsWith(".spare"));
+    return spool;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsNothingOfTheEarlierContentOfAReusedFile(boolean isClosed) throws IOException {
+    Spool spool = createSpoolWithSpareFile();
+    spool.sync();
+    appendChunks(spool, 200, 220);
+    assertThat(disk.list(Spool.DIRECTORY)).noneMatch(name -> name.endsWith(".spare"));
+    if (isClosed) {
+      spool.close();
+      assertThat(disk.copyFiles().values().stream().mapToLong(content -> content.length).sum())
+          .isEqualTo(120 * CHUNK_BYTES);
+    }
+
+    Spool restarted = new Spool(disk, 64 << 20);
+
+    assertThat(readWatermarks(restarted)).isEqualTo(listRange(100, 220));
+    assertThat(restarted.getDroppedBytes()).isZero();
+  }
+
+  /** Resolved chunks may be read again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsUnresolvedChunksInOrderThroughPowerLossDuringReuse(boolean isSpareSynced)
+      throws IOException {
+    for (int round = 0; round < 20; round++) {
+      Spool spool = createSpoolWithSpareFile();
+      if (isSpareSynced) {
+        spool.sync();
+        appendChunks(spool, 200, 210);
+        spool.sync();
+      }
+      appendChunks(spool, 210, 230);
+      disk.losePower();
+
+      List<Long> unresolved =
+          readWatermarks(new Spool(disk, 64 << 20)).stream().filter(ms -> ms >= 100).toList();
+
+      assertThat(unresolved).isSorted();
+      if (isSpareSynced) {
+        assertThat(unresolved).containsAll(listRange(100, 210));
+      }
+    }
+  }
+
+  @Test
+  void deletesSpareFilesWhenItCloses() throws IOException {
+    createSpoolWithSpareFile();
+    new Spool(disk, 64 << 20).close();
+    assertThat(disk.list(Spool.DIRECTORY)).noneMatch(name -> name.endsWith(".spare"));
+  }
+
   @Test
   void repeatsAFailedSyncOfTheDirectory() throws IOException {
     for (int round = 0; round < 20; round++) {

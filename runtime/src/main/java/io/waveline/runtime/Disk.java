@@ -115,12 +115,26 @@ public interface Disk {
     void finish() throws IOException;
   }
 
+  /** Receives consecutive pieces of a file. */
+  interface PieceConsumer {
+    /** The piece is the first {@code length} bytes of {@code data}, until this returns. */
+    void acceptPiece(byte[] data, int length);
+  }
+
   /** An open file. A failed write may have written a prefix. */
   interface File extends Closeable {
     long getSize() throws IOException;
 
     /** Reads exactly {@code length} bytes, or throws {@code EOFException}. */
     byte[] read(long position, int length) throws IOException;
+
+    /**
+     * Passes exactly {@code length} bytes of bulk data to {@code consumer}, or throws {@code
+     * EOFException}.
+     */
+    default void readPieces(long position, int length, PieceConsumer consumer) throws IOException {
+      consumer.acceptPiece(read(position, length), length);
+    }
 
     void write(long position, byte[] data, int offset, int length) throws IOException;
 

@@ -62,7 +62,8 @@ final class DroppedSamples {
       if (agent == null && sample.drops() != 0) {
         agent = addAgent();
       }
-      int count = agent == null ? 0 : agent.countNewDrops(sources, slot, sample, values.getInt(offset + 3));
+      int count =
+          agent == null ? 0 : agent.countNewDrops(sources, slot, sample, values.getInt(offset + 3));
       sources.putSample(
           slot, sourceKeys.getLong(index), sample, agent == null ? 0 : agent.getHighestDrops());
       if (count == SampleDrops.UNKNOWN) {

@@ -30,8 +30,8 @@ final class SampleDrops {
   }
 
   /**
-   * Returns the samples dropped since the last sample of the source in {@code slot}, or {@link #UNKNOWN}. A source's first value
-   * is only a baseline, since the drops may be of any age.
+   * Returns the samples dropped since the last sample of the source in {@code slot}, or {@link
+   * #UNKNOWN}. A source's first value is only a baseline, since the drops may be of any age.
    */
   int countNewDrops(SampleSources sources, int slot, Counters sample, int interval) {
     Counters latest = sources.getCounters(slot);

@@ -53,7 +53,9 @@ final class SampleSources {
     prefetchedKey += slots[getFirstSlot(key) + KEY_LOW];
   }
 
-  /** Makes room for {@code count} further sources, which moves the slots. A full table forgets all. */
+  /**
+   * Makes room for {@code count} further sources, which moves the slots. A full table forgets all.
+   */
   void reserveSlots(int count) {
     while (2 * (sourceCount + count) > slotCount) {
       int[] previous = slots;
@@ -106,6 +108,7 @@ final class SampleSources {
   }
 
   private static long readKey(int[] slots, int slot) {
-    return (long) slots[slot + KEY_HIGH] << Integer.SIZE | Integer.toUnsignedLong(slots[slot + KEY_LOW]);
+    return (long) slots[slot + KEY_HIGH] << Integer.SIZE
+        | Integer.toUnsignedLong(slots[slot + KEY_LOW]);
   }
 }

@@ -97,7 +97,7 @@ final class Sflow5Decoder {
     long sequence = readUnsignedInt();
     long uptimeMs = readUnsignedInt();
     droppedSamples.startDatagram(
-            SessionTable.computeKey(datagram, ExportProtocol.SFLOW5, subAgent, 0) + addressHash);
+        SessionTable.computeKey(datagram, ExportProtocol.SFLOW5, subAgent, 0) + addressHash);
     writer.start(
         ExportProtocol.SFLOW5,
         datagram.sourceHigh,

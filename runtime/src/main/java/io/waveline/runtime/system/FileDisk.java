@@ -21,13 +21,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} in a directory of the file system. */
 public final class FileDisk implements Disk {
   /** The JDK copies through a per-thread direct buffer as large as the largest transfer. */
   private static final int TRANSFER_BYTES = 256 << 10;
 
-  private static final int OUTPUT_BUFFER_BYTES = 2 << 20;
+  private static final int BUFFER_BYTES = 2 << 20;
+  private static final int PIECE_BYTES = 16 << 10;
   private static final int MAX_BLOCK_BYTES = 64 << 10;
 
   private static final OpenOption DIRECT = loadDirectOption();
@@ -36,8 +38,8 @@ public final class FileDisk implements Disk {
   private final FileStore fileStore;
   private final long blockBytes;
 
-  /** One buffer for each output that was ever open at the same time. */
-  private final Queue<ByteBuffer> outputBuffers = new ConcurrentLinkedQueue<>();
+  /** One buffer for each uncached transfer that ever ran at the same time. */
+  private final Queue<ByteBuffer> buffers = new ConcurrentLinkedQueue<>();
 
   public FileDisk(Path root) throws IOException {
     this.root = root.toAbsolutePath();
@@ -48,12 +50,12 @@ public final class FileDisk implements Disk {
 
   @Override
   public File open(String path) throws IOException {
-    return new OpenFile(path, FileChannel.open(prepareTarget(path), CREATE, READ, WRITE));
+    return new OpenFile(this, path, FileChannel.open(prepareTarget(path), CREATE, READ, WRITE));
   }
 
   @Override
   public File openForReading(String path) throws IOException {
-    return new OpenFile(path, FileChannel.open(root.resolve(path), READ));
+    return new OpenFile(this, path, FileChannel.open(root.resolve(path), READ));
   }
 
   /**
@@ -62,23 +64,55 @@ public final class FileDisk implements Disk {
    */
   @Override
   public Output openOutput(String path, long position) throws IOException {
-    if (MAX_BLOCK_BYTES % blockBytes != 0) {
-      return Disk.super.openOutput(path, position);
-    }
-    FileChannel channel;
+    FileChannel channel = openUncached(path, READ, WRITE, DIRECT);
+    return channel == null
+        ? Disk.super.openOutput(path, position)
+        : new UncachedOutput(channel, position, (int) blockBytes, takeBuffer(), buffers::add);
+  }
+
+  /** Returns null after any failure. A cause other than the option recurs without it. */
+  private @Nullable FileChannel openUncached(String path, OpenOption... options) {
     try {
-      channel = FileChannel.open(root.resolve(path), READ, WRITE, DIRECT);
+      return MAX_BLOCK_BYTES % blockBytes == 0
+          ? FileChannel.open(root.resolve(path), options)
+          : null;
     } catch (IOException | UnsupportedOperationException _) {
-      // Any cause other than the option recurs here.
-      return Disk.super.openOutput(path, position);
+      return null;
     }
-    ByteBuffer buffer = outputBuffers.poll();
-    if (buffer == null) {
-      buffer =
-          ByteBuffer.allocateDirect(OUTPUT_BUFFER_BYTES + MAX_BLOCK_BYTES)
-              .alignedSlice(MAX_BLOCK_BYTES);
+  }
+
+  private ByteBuffer takeBuffer() {
+    ByteBuffer buffer = buffers.poll();
+    return buffer != null
+        ? buffer
+        : ByteBuffer.allocateDirect(BUFFER_BYTES + MAX_BLOCK_BYTES).alignedSlice(MAX_BLOCK_BYTES);
+  }
+
+  /** {@code channel} transfers only whole blocks. */
+  private void readUncached(FileChannel channel, long position, long end, PieceConsumer consumer)
+      throws IOException {
+    ByteBuffer buffer = takeBuffer();
+    try {
+      byte[] piece = new byte[PIECE_BYTES];
+      while (position < end) {
+        int headBytes = (int) (position % blockBytes);
+        long spanBytes = Math.ceilDiv(headBytes + end - position, blockBytes) * blockBytes;
+        buffer.clear().limit((int) Math.min(BUFFER_BYTES, spanBytes));
+        int readBytes = channel.read(buffer, position - headBytes) - headBytes;
+        if (readBytes <= 0) {
+          throw new EOFException("the file ends before position " + end);
+        }
+        buffer.position(headBytes).limit(headBytes + (int) Math.min(readBytes, end - position));
+        position += buffer.remaining();
+        while (buffer.hasRemaining()) {
+          int length = Math.min(PIECE_BYTES, buffer.remaining());
+          buffer.get(piece, 0, length);
+          consumer.acceptPiece(piece, length);
+        }
+      }
+    } finally {
+      buffers.add(buffer);
     }
-    return new UncachedOutput(channel, position, (int) blockBytes, buffer, outputBuffers::add);
   }
 
   @Override
@@ -167,7 +201,7 @@ public final class FileDisk implements Disk {
     }
   }
 
-  private record OpenFile(String path, FileChannel channel) implements File {
+  private record OpenFile(FileDisk disk, String path, FileChannel channel) implements File {
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -187,6 +221,18 @@ public final class FileDisk implements Disk {
         readBytes += byteCount;
       }
       return data;
+    }
+
+    /** Bypasses the page cache where the file system allows it. */
+    @Override
+    public void readPieces(long position, int length, PieceConsumer consumer) throws IOException {
+      try (FileChannel uncached = disk.openUncached(path, READ, DIRECT)) {
+        if (uncached == null) {
+          File.super.readPieces(position, length, consumer);
+        } else {
+          disk.readUncached(uncached, position, position + length, consumer);
+        }
+      }
     }
 
     @Override

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.waveline.runtime.Disk;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +31,26 @@ class FileDiskTest {
       position += length;
       assertThat(Arrays.mismatch(disk.readAll("file"), 0, position, expected, 0, position))
           .isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void readsPiecesOfAnyAlignmentUpToTheEndOfTheFile(@TempDir Path directory) throws IOException {
+    Disk disk = new FileDisk(directory);
+    byte[] content = new byte[5_000_003];
+    new Random(1).nextBytes(content);
+    disk.writeAtomically("file", content);
+    try (Disk.File file = disk.openForReading("file")) {
+      for (int[] range :
+          new int[][] {{0, 0}, {1, 50}, {4095, 4097}, {4096, 8192}, {7, 5_000_003}}) {
+        ByteArrayOutputStream pieces = new ByteArrayOutputStream();
+        file.readPieces(
+            range[0], range[1] - range[0], (data, length) -> pieces.write(data, 0, length));
+        assertThat(pieces.toByteArray()).isEqualTo(Arrays.copyOfRange(content, range[0], range[1]));
+      }
+      assertThatIOException()
+          .isThrownBy(() -> file.readPieces(4_999_000, 1_004, (_, _) -> {}))
+          .isInstanceOf(EOFException.class);
     }
   }
 

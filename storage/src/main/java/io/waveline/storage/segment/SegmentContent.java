@@ -24,6 +24,10 @@ public record SegmentContent(List<byte[]> parts, ContentHash hash, int checksum)
   static ContentHash computeHash(List<byte[]> parts) {
     HashStream128 stream = Hashing.xxh3_128().hashStream();
     parts.forEach(stream::putBytes);
+    return finishHash(stream);
+  }
+
+  static ContentHash finishHash(HashStream128 stream) {
     HashValue128 hash = stream.get();
     return new ContentHash(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
   }

@@ -1,5 +1,7 @@
 package io.waveline.storage.segment;
 
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
@@ -151,13 +153,33 @@ record SegmentFile(Disk disk, String directory, long number) {
   List<Entry> findUnreadableEntries(List<Entry> entries) {
     List<Entry> unreadable = new ArrayList<>();
     for (Entry entry : entries) {
-      try {
-        var _ = readContent(entry);
-      } catch (IOException _) {
+      if (!isReadable(entry)) {
         unreadable.add(entry);
       }
     }
     return unreadable;
+  }
+
+  /** Hashes the content as it is read, without an array of its size. */
+  private boolean isReadable(Entry entry) {
+    try (Disk.File file = disk.openForReading(getPath())) {
+      int headBytes = entry.id().kind() == SegmentKind.CODED_DATA ? SegmentFragment.HASH_BYTES : 0;
+      if (entry.length() < headBytes) {
+        return false;
+      }
+      ContentHash expected =
+          headBytes == 0
+              ? entry.id().hash()
+              : ContentHash.readFrom(new BinaryReader(file.read(entry.offset(), headBytes)));
+      HashStream128 stream = Hashing.xxh3_128().hashStream();
+      file.readPieces(
+          entry.offset() + headBytes,
+          entry.length() - headBytes,
+          (piece, length) -> stream.putBytes(piece, 0, length));
+      return SegmentContent.finishHash(stream).equals(expected);
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Returns the offset up to which a start would find the entries, or 0 after a failure. */

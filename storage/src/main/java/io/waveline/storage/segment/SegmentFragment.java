@@ -18,7 +18,7 @@ record SegmentFragment(int index, int segmentLength, byte[] content) {
   /** Survives as many lost disks as three copies. */
   static final int HOLDER_COUNT = DATA_COUNT + SegmentStore.COPY_COUNT - 1;
 
-  private static final int HASH_BYTES = 2 * Long.BYTES;
+  static final int HASH_BYTES = 2 * Long.BYTES;
 
   /** The offset of the index, one byte, in the stored form. */
   static final int INDEX_OFFSET = HASH_BYTES;
