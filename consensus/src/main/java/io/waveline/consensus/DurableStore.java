@@ -41,6 +41,7 @@ final class DurableStore implements RaftStore {
   private final Consumer<LogEntry> entryObserver;
   private final List<Runnable> waitingForCurrentWrite = new ArrayList<>();
   private final List<Runnable> waitingForNextWrite = new ArrayList<>();
+  private int fileVersion = LogFile.COMPATIBLE_VERSION;
   private long fileSize;
   private long firstChangedIndex = NO_INDEX;
   private long writeStartMs;
@@ -146,6 +147,13 @@ final class DurableStore implements RaftStore {
     requestRewrite();
   }
 
+  void raiseFileVersion() {
+    if (fileVersion < LogFile.VERSION) {
+      fileVersion = LogFile.VERSION;
+      requestRewrite();
+    }
+  }
+
   /** Replaces the file with the state in memory, which repairs any damage since the start. */
   void rewriteFile(Runnable onSynced) {
     requestRewrite();
@@ -241,6 +249,7 @@ final class DurableStore implements RaftStore {
 
   private void load(ControlConfig config) throws IOException {
     LogFile.Contents contents = LogFile.read(disk);
+    fileVersion = Math.max(fileVersion, contents.version());
     if (!contents.corrupt()) {
       state.load(contents.version(), contents.payloads());
       state.entries.forEach(entryObserver);
@@ -271,6 +280,7 @@ final class DurableStore implements RaftStore {
   private void startWrite() {
     boolean rewrite = rewriteRequired;
     byte[] payload = rewrite ? state.encodeBase() : state.encodeUpdate(firstChangedIndex);
+    int version = fileVersion;
     long size = fileSize;
     changed = false;
     rewriteRequired = false;
@@ -278,7 +288,8 @@ final class DurableStore implements RaftStore {
     waitingForCurrentWrite.addAll(waitingForNextWrite);
     waitingForNextWrite.clear();
     loop.offloadIo(
-        () -> rewrite ? LogFile.replace(disk, payload) : LogFile.append(disk, size, payload),
+        () ->
+            rewrite ? LogFile.replace(disk, version, payload) : LogFile.append(disk, size, payload),
         this::finishWrite,
         this::retryWrite);
   }

@@ -26,7 +26,11 @@ import java.util.zip.CRC32C;
 final class LogFile {
   static final String PATH = "control/log";
 
-  private static final int VERSION = 5;
+  /** Has the frames of version 5. See {@link StateMachine#excludesPreviousRelease}. */
+  static final int VERSION = 6;
+
+  /** The latest version that the previous release opens. */
+  static final int COMPATIBLE_VERSION = 5;
 
   /** Has the same frames, with fewer fields and kinds of commands in them. */
   private static final int OLDEST_VERSION = 2;
@@ -41,7 +45,7 @@ final class LogFile {
   static Contents read(Disk disk) throws IOException {
     byte[] file = disk.readAll(PATH);
     List<byte[]> payloads = new ArrayList<>();
-    int version = VERSION;
+    int version = COMPATIBLE_VERSION;
     int offset = 0;
     while (isValidFrame(file, offset)) {
       int start = offset + FRAME_HEADER_BYTES;
@@ -57,8 +61,8 @@ final class LogFile {
   }
 
   /** Atomically replaces the file with one base frame, and returns the new size. */
-  static long replace(Disk disk, byte[] payload) throws IOException {
-    byte[] header = encodeFrame(0, new byte[] {VERSION});
+  static long replace(Disk disk, int version, byte[] payload) throws IOException {
+    byte[] header = encodeFrame(0, new byte[] {(byte) version});
     byte[] base = encodeFrame(header.length, payload);
     byte[] seal = encodeFrame(header.length + base.length, new byte[0]);
     disk.writeAtomically(PATH, header, base, seal);

@@ -52,6 +52,12 @@ public interface Membership {
   /** Returns the time of the last applied entry: it advances with the log, by 1 s at most. */
   long getLogTimeMs();
 
+  /**
+   * Returns whether a command with {@code lease} would apply {@code marginMs} of log time after the
+   * last applied entry, unless the group changes again.
+   */
+  boolean isLeaseValid(Lease lease, long marginMs);
+
   /** Registers a store that must be complete before this node is promoted or another is removed. */
   void addCopyStore(CopyStore copyStore);
 

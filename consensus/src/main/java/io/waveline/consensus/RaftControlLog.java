@@ -295,6 +295,11 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   }
 
   @Override
+  public boolean isLeaseValid(Lease lease, long marginMs) {
+    return replicatedState.isLeaseValid(lease, marginMs);
+  }
+
+  @Override
   public void addCopyStore(CopyStore copyStore) {
     copies.addCopyStore(copyStore);
   }
@@ -558,6 +563,9 @@ public final class RaftControlLog<R> implements ControlLog<R> {
     public void onTasksFinished() {
       replicatedState.requireNoFailure();
       store.setHistoryId(replicatedState.getHistoryId());
+      if (replicatedState.excludesPreviousRelease()) {
+        store.raiseFileVersion();
+      }
       fence.checkCaughtUp();
       freshness.recordApplied(raft.getState().lastApplied());
       updateLeadership();

@@ -47,6 +47,14 @@ final class ReplicatedState<R>
     return logTimeMs;
   }
 
+  boolean isLeaseValid(Lease lease, long marginMs) {
+    return Math.max(logTimeMs + marginMs, minLeaseExpiryMs) <= lease.expiryLogTimeMs();
+  }
+
+  boolean excludesPreviousRelease() {
+    return application.excludesPreviousRelease();
+  }
+
   long getHistoryId() {
     return historyId;
   }
@@ -130,7 +138,7 @@ final class ReplicatedState<R>
   }
 
   private void applyProposal(long index, Proposal proposal) {
-    if (Math.max(logTimeMs, minLeaseExpiryMs) > proposal.lease().expiryLogTimeMs()) {
+    if (!isLeaseValid(proposal.lease(), 0)) {
       pendingProposals.finishWithoutResult(proposal, Optional.of("the command's lease expired"));
     } else if (proposal.kind() == Proposal.COMMAND) {
       pendingProposals.finishCommand(proposal, application.apply(proposal.payload()));

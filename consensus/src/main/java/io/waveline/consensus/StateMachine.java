@@ -15,4 +15,12 @@ public interface StateMachine<R> {
 
   /** Replaces the state with a result of {@link #takeSnapshot}, possibly from another node. */
   void restoreSnapshot(byte[] snapshot);
+
+  /**
+   * Returns whether commands and snapshots may from now on be unknown to the previous release. The
+   * log's file then gets a version that such a process refuses at its start.
+   */
+  default boolean excludesPreviousRelease() {
+    return false;
+  }
 }

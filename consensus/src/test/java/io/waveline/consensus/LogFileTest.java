@@ -23,7 +23,7 @@ class LogFileTest {
 
   @BeforeEach
   void writeTwoFrames() throws IOException {
-    baseSize = (int) LogFile.replace(disk, new byte[] {1, 2, 3});
+    baseSize = (int) LogFile.replace(disk, LogFile.COMPATIBLE_VERSION, new byte[] {1, 2, 3});
     LogFile.append(disk, baseSize, new byte[] {4, 0, 0, 0, 0, 0, 0, 0, 0, 5});
     file = disk.readAll(LogFile.PATH);
   }
@@ -61,7 +61,7 @@ class LogFileTest {
 
   @Test
   void writesAVersionThatTheLastReleaseRefuses() throws IOException {
-    LogFile.replace(disk, new byte[] {1});
+    LogFile.replace(disk, LogFile.COMPATIBLE_VERSION, new byte[] {1});
 
     // Release a09a53a7 reads up to version 4, and cannot apply all commands of this build.
     assertThat(LogFile.read(disk).version()).isGreaterThan(4);

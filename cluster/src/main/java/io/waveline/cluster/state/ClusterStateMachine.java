@@ -8,6 +8,9 @@ import io.waveline.runtime.EventLoop;
  * the entries applied until then, so they never run inside the consensus code.
  */
 public final class ClusterStateMachine implements StateMachine<CommandResult> {
+  /** The analysis version of release e9d04f72. */
+  private static final int PREVIOUS_RELEASE_VERSION = 15;
+
   private final EventLoop loop;
   private final ClusterState state;
   private boolean notificationQueued;
@@ -34,6 +37,11 @@ public final class ClusterStateMachine implements StateMachine<CommandResult> {
   public void restoreSnapshot(byte[] snapshot) {
     queueNotification();
     state.restoreSnapshot(snapshot);
+  }
+
+  @Override
+  public boolean excludesPreviousRelease() {
+    return state.getLogVersion() > PREVIOUS_RELEASE_VERSION;
   }
 
   private void queueNotification() {

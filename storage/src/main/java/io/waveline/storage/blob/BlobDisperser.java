@@ -36,9 +36,16 @@ final class BlobDisperser {
   private final PeerMessenger messenger;
   private final Membership membership;
   private final BlobTree tree;
+  private final RecentBlobs recentBlobs;
   private long pausedUntilMs = Long.MIN_VALUE;
 
-  BlobDisperser(EventLoop loop, PeerMessenger messenger, Membership membership, BlobTree tree) {
+  BlobDisperser(
+      EventLoop loop,
+      PeerMessenger messenger,
+      Membership membership,
+      BlobTree tree,
+      RecentBlobs recentBlobs) {
+    this.recentBlobs = recentBlobs;
     this.loop = loop;
     this.messenger = messenger;
     this.membership = membership;
@@ -54,8 +61,10 @@ final class BlobDisperser {
 
   void disperseBlob(byte[] blob, Lease lease, Consumer<Boolean> onFinished) {
     List<Integer> voterIds = Fragment.listVoterIds(membership);
+    ContentHash hash = ContentHash.of(blob);
+    recentBlobs.putBlob(hash, blob);
     loop.offload(
-        () -> encodeFragments(blob, voterIds),
+        () -> encodeFragments(blob, hash, voterIds),
         fragments -> new Dispersal(voterIds, onFinished).sendFragments(fragments, lease));
   }
 
@@ -75,8 +84,8 @@ final class BlobDisperser {
     return Math.min(MAX_FRAGMENT_COUNT, voterIds.size());
   }
 
-  private static List<byte[]> encodeFragments(byte[] blob, List<Integer> voterIds) {
-    ContentHash hash = ContentHash.of(blob);
+  private static List<BlobBundle> encodeFragments(
+      byte[] blob, ContentHash hash, List<Integer> voterIds) {
     long votersHash = Fragment.hashVoters(voterIds);
     ErasureCode code = new ErasureCode(countFragments(voterIds) / EXPANSION_FACTOR, blob.length);
     List<byte[]> contents =
@@ -84,6 +93,7 @@ final class BlobDisperser {
     return IntStream.range(0, contents.size())
         .mapToObj(
             index -> new Fragment(hash, votersHash, code, index, contents.get(index)).encode())
+        .map(encoded -> BlobBundle.of(List.of(encoded)))
         .toList();
   }
 
@@ -99,7 +109,7 @@ final class BlobDisperser {
       this.onFinished = onFinished;
     }
 
-    void sendFragments(List<byte[]> fragments, Lease lease) {
+    void sendFragments(List<BlobBundle> fragments, Lease lease) {
       for (int index = 0; index < fragments.size(); index++) {
         List<Integer> holderIds =
             IntStream.iterate(
@@ -111,10 +121,7 @@ final class BlobDisperser {
                 .toList();
         tree.sendFragment(fragments.get(index), lease, holderIds, this::addSyncedIds);
       }
-      int pieceCount =
-          Math.ceilDiv(fragments.getFirst().length, BlobBundle.PIECE_BYTES)
-              * fragments.size()
-              / EXPANSION_FACTOR;
+      int pieceCount = fragments.getFirst().pieces().size() * fragments.size() / EXPANSION_FACTOR;
       loop.schedule(PieceSender.computeTimeoutMs(messenger, pieceCount), () -> finish(false));
     }
 

@@ -17,12 +17,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 
 /**
  * Reads a blob locally, or else asks one peer after another and stores what it gets. A majority has
@@ -56,7 +55,11 @@ final class BlobFetcher {
   private final Membership membership;
   private final LocalBlobs localBlobs;
   private final LocalFragments localFragments;
-  private final Supplier<Lease> leaseSource;
+  private final RecentBlobs recentBlobs;
+
+  /** Whether this node has its fragment of a blob, and so need not store the whole. */
+  private final Predicate<ContentHash> isDispersed;
+
   private final Map<ContentHash, Fetch> fetches = new HashMap<>();
 
   BlobFetcher(
@@ -65,13 +68,15 @@ final class BlobFetcher {
       Membership membership,
       LocalBlobs localBlobs,
       LocalFragments localFragments,
-      Supplier<Lease> leaseSource) {
+      RecentBlobs recentBlobs,
+      Predicate<ContentHash> isDispersed) {
     this.loop = loop;
     this.messenger = messenger;
     this.membership = membership;
     this.localBlobs = localBlobs;
     this.localFragments = localFragments;
-    this.leaseSource = leaseSource;
+    this.recentBlobs = recentBlobs;
+    this.isDispersed = isDispersed;
   }
 
   void fetch(ContentHash hash, Consumer<Result> onFinished) {
@@ -89,8 +94,11 @@ final class BlobFetcher {
           if (content.isPresent()) {
             fetch.finish(content);
           } else {
-            fetch.remainingPeerIds = selectPeers().iterator();
-            localFragments.read(hash, fetch::addFragments);
+            fetch.remainingPeerIds = selectPeers();
+            recentBlobs
+                .findBlob(hash)
+                .ifPresentOrElse(
+                    fetch::acceptContent, () -> localFragments.read(hash, fetch::addFragments));
           }
         });
   }
@@ -104,6 +112,12 @@ final class BlobFetcher {
                     .writeBoolean(false)
                     .writeList(fragments, (fragment, writer) -> writer.writeBytes(fragment))
                     .toByteArray());
+    // A node that collects fragments asks several peers at once.
+    boolean prefersFragment = reader.getRemaining() > 0 && reader.readBoolean();
+    if (prefersFragment && isDispersed.test(hash)) {
+      localFragments.read(hash, sendFragments);
+      return;
+    }
     localBlobs.read(
         hash,
         content ->
@@ -121,19 +135,29 @@ final class BlobFetcher {
         .filter(id -> id != localId)
         .forEach(peerIds::add);
     Collections.rotate(peerIds, (int) peerIds.stream().filter(id -> id > localId).count());
-    peerIds.sort(
-        Comparator.comparing(id -> messenger.isSuspected(id) || !membership.isProbablyAlive(id)));
+    peerIds.sort(Comparator.comparing(this::isProbablyDown));
     if (peerIds.size() > MAX_PEER_COUNT) {
       Collections.shuffle(peerIds.subList(NEIGHBOR_COUNT, peerIds.size()), loop.getRandom());
     }
     return peerIds;
   }
 
+  private boolean isProbablyDown(int peerId) {
+    return messenger.isSuspected(peerId) || !membership.isProbablyAlive(peerId);
+  }
+
+  private boolean isInOtherZone(int peerId) {
+    return !membership
+        .findMember(peerId)
+        .map(Member::zone)
+        .equals(membership.findMember(messenger.getLocalId()).map(Member::zone));
+  }
+
   private final class Fetch {
     private final ContentHash hash;
     private final List<Consumer<Result>> callbacks = new ArrayList<>();
     private final Map<ErasureCode, FragmentSet> fragmentsByCode = new HashMap<>();
-    private Iterator<Integer> remainingPeerIds = Collections.emptyIterator();
+    private List<Integer> remainingPeerIds = List.of();
     private EventLoop.Timer nextPeerTimer = () -> {};
     private int openRequestCount;
     private int requestCount;
@@ -151,17 +175,18 @@ final class BlobFetcher {
       if (decoding) {
         return;
       }
-      if (remainingPeerIds.hasNext()
+      if (!remainingPeerIds.isEmpty()
           && (requestCount++ < MAX_PEER_COUNT || !fragmentsByCode.isEmpty())) {
         BinaryWriter request = new BinaryWriter().writeByte(FETCH);
         hash.writeTo(request);
+        request.writeBoolean(!fragmentsByCode.isEmpty());
         openRequestCount++;
         nextPeerTimer =
             loop.schedule(
                 (fragmentsByCode.isEmpty() ? openRequestCount : 1) * NEXT_PEER_DELAY_MS,
                 this::askNextPeer);
         messenger.sendRequest(
-            remainingPeerIds.next(),
+            remainingPeerIds.removeFirst(),
             Channel.BLOB,
             RESPONSE_TIMEOUT_MS,
             this::handleResponse,
@@ -194,6 +219,12 @@ final class BlobFetcher {
       if (finished || decoding) {
         return;
       }
+      if (fragmentsByCode.isEmpty() && !encodedFragments.isEmpty()) {
+        // Nearly every node has a fragment, whereas a whole zone can lack a replicated blob.
+        remainingPeerIds.sort(
+            Comparator.comparing(BlobFetcher.this::isProbablyDown)
+                .thenComparing(BlobFetcher.this::isInOtherZone));
+      }
       int targetRequestCount = 0;
       for (byte[] encoded : encodedFragments) {
         Fragment fragment = Fragment.decode(encoded);
@@ -209,13 +240,15 @@ final class BlobFetcher {
       }
       do {
         askNextPeer();
-      } while (openRequestCount < targetRequestCount && remainingPeerIds.hasNext());
+      } while (openRequestCount < targetRequestCount && !remainingPeerIds.isEmpty());
     }
 
     private void acceptContent(byte[] content) {
       decoding = false;
       if (!finished && ContentHash.of(content).equals(hash)) {
-        localBlobs.write(Map.of(hash, content), leaseSource.get(), _ -> {});
+        if (!isDispersed.test(hash)) {
+          localBlobs.write(Map.of(hash, content), new Lease(membership.getLogTimeMs()), _ -> {});
+        }
         finish(Optional.of(content));
       } else {
         addFragments(List.of());

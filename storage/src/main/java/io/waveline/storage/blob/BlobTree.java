@@ -67,19 +67,18 @@ final class BlobTree {
     this.localBlobs = localBlobs;
   }
 
-  void replicate(List<byte[]> blobs, Lease lease, Runnable onSuccess, Consumer<String> onFailure) {
-    new Root(BlobBundle.indexByHash(blobs), lease, onSuccess, onFailure).startRound();
+  void replicate(BlobBundle bundle, Lease lease, Runnable onSuccess, Consumer<String> onFailure) {
+    new Root(bundle, lease, onSuccess, onFailure).startRound();
   }
 
   /** Sends a fragment once, to one of its holders, which passes it on to the others. */
   void sendFragment(
-      byte[] encoded, Lease lease, List<Integer> holderIds, Consumer<BitSet> onSynced) {
-    Map<ContentHash, byte[]> blobs = BlobBundle.indexByHash(List.of(encoded));
-    List<byte[]> pieces = BlobBundle.encodePieces(blobs);
+      BlobBundle bundle, Lease lease, List<Integer> holderIds, Consumer<BitSet> onSynced) {
+    List<byte[]> pieces = bundle.pieces();
     PieceSender.Description description = new PieceSender.Description(lease, pieces.size(), true);
     List<Integer> peerIds = new ArrayList<>(holderIds);
     if (peerIds.remove(Integer.valueOf(messenger.getLocalId()))) {
-      writeLocally(blobs, description, onSynced);
+      writeLocally(bundle.blobs(), description, onSynced);
     }
     long key = registerReportHandler(onSynced);
     loop.schedule(computeLifetimeMs(description), () -> reportHandlers.remove(key));
@@ -206,7 +205,7 @@ final class BlobTree {
 
   /** The node that waits for a majority. */
   private final class Root {
-    private final Map<ContentHash, byte[]> blobs;
+    private final BlobBundle bundle;
     private final Lease lease;
     private final Runnable onSuccess;
     private final Consumer<String> onFailure;
@@ -216,12 +215,8 @@ final class BlobTree {
     private long roundTimeoutMs;
     private int roundCount;
 
-    Root(
-        Map<ContentHash, byte[]> blobs,
-        Lease lease,
-        Runnable onSuccess,
-        Consumer<String> onFailure) {
-      this.blobs = blobs;
+    Root(BlobBundle bundle, Lease lease, Runnable onSuccess, Consumer<String> onFailure) {
+      this.bundle = bundle;
       this.lease = lease;
       this.onSuccess = onSuccess;
       this.onFailure = onFailure;
@@ -252,13 +247,13 @@ final class BlobTree {
       if (missingIds.remove(Integer.valueOf(leaderId))) {
         missingIds.add(leaderId);
       }
-      List<byte[]> pieces = BlobBundle.encodePieces(blobs);
+      List<byte[]> pieces = bundle.pieces();
       PieceSender.Description description =
           new PieceSender.Description(lease, pieces.size(), false);
       roundTimeoutMs = 2 * PieceSender.computeTimeoutMs(messenger, pieces.size());
       roundTimer = loop.schedule(roundTimeoutMs, this::startRound);
       if (!syncedIds.get(localId)) {
-        writeLocally(blobs, description, this::addSyncedIds);
+        writeLocally(bundle.blobs(), description, this::addSyncedIds);
       }
       pieces.forEach(
           new PieceSender(messenger, membership, key, description, missingIds, PieceSender.FAN_OUT)

@@ -17,6 +17,15 @@ import java.util.List;
 record Fragment(
     ContentHash blobHash, long votersHash, ErasureCode code, int index, byte[] content) {
   private static final int VERSION = 1;
+  private static final int MAX_HEADER_BYTES = 64;
+
+  /** The fields by which a node finds its fragments. */
+  record Header(ContentHash blobHash, long votersHash) {
+    static Header readFrom(BinaryReader reader) {
+      return new Header(
+          ContentHash.readFrom(reader.requireVersion("blob fragment", VERSION)), reader.readLong());
+    }
+  }
 
   static List<Integer> listVoterIds(Membership membership) {
     return membership.getMembers().stream().map(Member::id).filter(membership::isVoter).toList();
@@ -31,7 +40,7 @@ record Fragment(
   }
 
   byte[] encode() {
-    BinaryWriter writer = new BinaryWriter().writeByte(VERSION);
+    BinaryWriter writer = new BinaryWriter(MAX_HEADER_BYTES + content.length).writeByte(VERSION);
     blobHash.writeTo(writer);
     return writer
         .writeLong(votersHash)
@@ -43,10 +52,11 @@ record Fragment(
   }
 
   static Fragment decode(byte[] encoded) {
-    BinaryReader reader = new BinaryReader(encoded).requireVersion("blob fragment", VERSION);
+    BinaryReader reader = new BinaryReader(encoded);
+    Header header = Header.readFrom(reader);
     return new Fragment(
-        ContentHash.readFrom(reader),
-        reader.readLong(),
+        header.blobHash(),
+        header.votersHash(),
         new ErasureCode(reader.readVarInt(), reader.readVarInt()),
         reader.readVarInt(),
         reader.readBytes());

@@ -1,5 +1,6 @@
 package io.waveline.storage.blob;
 
+import io.waveline.common.BinaryReader;
 import io.waveline.common.ContentHash;
 import io.waveline.consensus.Lease;
 import io.waveline.runtime.Environment;
@@ -21,10 +22,8 @@ import java.util.stream.Collectors;
 final class LocalFragments {
   private static final String DIRECTORY = "fragments";
 
-  private record Entry(ContentHash blobHash, long votersHash) {}
-
   private final LocalBlobs store;
-  private final Map<ContentHash, Entry> entries = new TreeMap<>();
+  private final Map<ContentHash, Fragment.Header> entries = new TreeMap<>();
 
   /** Reads the files, which blocks. */
   LocalFragments(Environment environment) throws IOException {
@@ -98,7 +97,6 @@ final class LocalFragments {
   }
 
   private void addEntry(ContentHash hash, byte[] encoded) {
-    Fragment fragment = Fragment.decode(encoded);
-    entries.put(hash, new Entry(fragment.blobHash(), fragment.votersHash()));
+    entries.put(hash, Fragment.Header.readFrom(new BinaryReader(encoded)));
   }
 }

@@ -33,6 +33,10 @@ public final class ReplicatedBlobStore implements BlobStore, CopyStore {
   private static final long MAINTENANCE_PERIOD_MS = 3_000;
   private static final int MAX_CONCURRENT_REPAIRS = 4;
 
+  /** Smaller blobs are hashed and cut in less time than they would wait for a compute thread. */
+  private static final int MIN_OFFLOADED_BYTES = 4 << 20;
+
+  private final EventLoop loop;
   private final Membership membership;
   private final LocalBlobs localBlobs;
   private final LocalFragments localFragments;
@@ -53,12 +57,13 @@ public final class ReplicatedBlobStore implements BlobStore, CopyStore {
 
   private ReplicatedBlobStore(
       Environment environment, PeerMessenger messenger, Membership membership) throws IOException {
-    EventLoop loop = environment.loop();
+    this.loop = environment.loop();
     this.membership = membership;
     this.localBlobs = new LocalBlobs(loop, new BlobFiles(environment.disk()));
     this.localFragments = new LocalFragments(environment);
     this.tree = new BlobTree(loop, messenger, membership, localBlobs, localFragments);
-    this.disperser = new BlobDisperser(loop, messenger, membership, tree);
+    RecentBlobs recentBlobs = new RecentBlobs();
+    this.disperser = new BlobDisperser(loop, messenger, membership, tree, recentBlobs);
     this.fetcher =
         new BlobFetcher(
             loop,
@@ -66,7 +71,8 @@ public final class ReplicatedBlobStore implements BlobStore, CopyStore {
             membership,
             localBlobs,
             localFragments,
-            () -> new Lease(membership.getLogTimeMs()));
+            recentBlobs,
+            hash -> listDispersedBlobs().contains(hash));
   }
 
   public static BlobStore start(
@@ -86,7 +92,13 @@ public final class ReplicatedBlobStore implements BlobStore, CopyStore {
           "blobs of " + size + " bytes exceed the limit of " + MAX_BYTES);
     }
     Lease lease = new Lease(membership.getLogTimeMs() + Lease.DURATION_MS);
-    tree.replicate(blobs, lease, () -> onSuccess.accept(lease), onFailure);
+    Consumer<BlobBundle> sendBundle =
+        bundle -> tree.replicate(bundle, lease, () -> onSuccess.accept(lease), onFailure);
+    if (size < MIN_OFFLOADED_BYTES) {
+      sendBundle.accept(BlobBundle.of(blobs));
+    } else {
+      loop.offload(() -> BlobBundle.of(blobs), sendBundle);
+    }
   }
 
   @Override

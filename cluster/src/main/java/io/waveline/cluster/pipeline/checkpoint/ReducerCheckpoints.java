@@ -90,7 +90,7 @@ public final class ReducerCheckpoints {
             stored ->
                 window.mapPartitions(
                     index -> window.getPartIds(index).stream().map(stored::readPart).toList()),
-            converted -> window.mapPartitions(converted.selectStates(layout)::get)),
+            converted -> selectStates(converted.selectStates(layout), window)),
         input -> {
           window.inputCopies.setContents(input.copies());
           onLoaded.accept(input.state());
@@ -169,6 +169,11 @@ public final class ReducerCheckpoints {
     if (windows.containsKey(nextStartMs) && loader.hasAttemptCommitted()) {
       getWindow(nextStartMs).inputCopies.allowStoring();
     }
+  }
+
+  private static SortedMap<Integer, List<Checkpoint>> selectStates(
+      Map<Integer, List<Checkpoint>> allStates, Window window) {
+    return window.mapPartitions(allStates::get);
   }
 
   private static List<PartId> listPartIds(PartitionLayout layout, int partitionIndex) {
@@ -269,9 +274,7 @@ public final class ReducerCheckpoints {
     /** Returns null while the blob is being stored. */
     private @Nullable Lease renewLease(SegmentContent content) {
       Lease lease = upload.getLease();
-      if (lease != null
-          && lease.expiryLogTimeMs()
-              < services.membership().getLogTimeMs() + MIN_REMAINING_LEASE_MS) {
+      if (lease != null && !services.membership().isLeaseValid(lease, MIN_REMAINING_LEASE_MS)) {
         upload.discardLease();
       }
       upload.startIfNeeded(

@@ -74,6 +74,8 @@ public final class WindowCheckpoint {
   }
 
   /**
+   * Starts to store the localizer's state after the window.
+   *
    * @param localizerState it must not be modified afterwards
    * @param digestedPartHashes the hashes of all parts, as the window's digest covers them
    */
@@ -246,7 +248,7 @@ public final class WindowCheckpoint {
     List<ContentHash> storedHashes =
         Objects.requireNonNull(receipts).stream()
             .flatMap(receipt -> receipt.getBlob().getPartsList().stream())
-            .sorted(Comparator.comparing(PartEntry::getIsPod).thenComparing(PartEntry::getIndex))
+            .sorted(Comparator.comparing(PartEntry::getIsPod).thenComparingInt(PartEntry::getIndex))
             .map(entry -> decodeHash(entry.getHash()))
             .toList();
     if (!storedHashes.equals(partHashes)) {
