@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.IpAddress;
 import io.waveline.detector.deficit.DeficitMonitor;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.rounds.CountQuery;
@@ -23,15 +24,25 @@ import io.waveline.detector.shard.CountScan;
 import io.waveline.detector.shard.CounterPool;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.derivation.ShortestPathRoutes;
+import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.hashing.LearnedHashes;
+import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.flow.FlowMessage;
+import io.waveline.flow.FlowMessageWriter;
+import io.waveline.flow.FlowRecord;
+import io.waveline.window.AnalysisSettings;
 import io.waveline.window.WindowContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TraceSampleTest {
   /** A message then has about 1,600 records, more than a chunk. */
@@ -44,7 +55,7 @@ class TraceSampleTest {
   private final PeerModel peers = new PeerModel();
   private GroupHistograms histograms;
   private WindowContext context = fabric.createContext();
-  private final Topology topology = context.topology();
+  private Topology topology = context.topology();
   private final List<TestFabric.Flow> flows =
       fabric.createFlows(FLOW_COUNT, flow -> flow.isStalled = flow.key.sourcePort() % 50 == 0);
   private List<List<byte[]>> messagesByRack = exportFlows(flows);
@@ -144,6 +155,60 @@ class TraceSampleTest {
     assertThat(counts).usingRecursiveComparison().isEqualTo(countLinks(SURGE_SAMPLE, 1));
   }
 
+  /** Half of the records are ACKs, and uplinks fail while the flows last. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void countsEachCableOfAMultihomedHostExactly(int leavesPerRack) {
+    Random random = new Random(leavesPerRack);
+    topology = new RedundantFabric(leavesPerRack).createTopology();
+    long startMs = context.startMs();
+    ShortestPathRoutes routes = new ShortestPathRoutes(topology);
+    RoutingHistory history = new RoutingHistory();
+    history.apply(RouteBatch.of(routes.deriveUpdates(0), 0));
+    routes.setLinkState(topology.findLink("t0-s0-0"), false);
+    routes.setLinkState(topology.findLink("t0-s0-1"), false);
+    history.apply(
+        RouteBatch.of(
+            routes.deriveUpdates(startMs), AnalysisSettings.DEFAULT.getRoutingToMs(startMs)));
+    context = WindowContext.create(startMs, topology, topology, history, AnalysisSettings.DEFAULT);
+    messagesByRack =
+        Stream.generate(() -> List.of(exportRandomRecords(random))).limit(200).toList();
+
+    LinkCounts expected = countLinks(TraceSample.ALL_RECORDS, 1);
+    LinkCounts counts = countLinks(SAMPLE, 3);
+    for (int link = 0; link < 2 * topology.getHostLinkCount(); link++) {
+      assertThat(counts.getExposure(link >> 1, link & 1, Severity.STALLED))
+          .isPositive()
+          .isEqualTo(expected.getExposure(link >> 1, link & 1, Severity.STALLED));
+      assertThat(counts.getLoadBytes(link)).isEqualTo(expected.getLoadBytes(link));
+    }
+    assertThat(counts).usingRecursiveComparison().isNotEqualTo(expected);
+  }
+
+  /** Returns a message with the flows that one host sends on one of its cables. */
+  private byte[] exportRandomRecords(Random random) {
+    int cable = 2 * random.nextInt(topology.getHostLinkCount());
+    long exportTimeMs = context.startMs() + 1000L * random.nextInt(5);
+    IpAddress exporter = topology.getDevice(topology.getTargetDevice(cable)).address();
+    FlowMessageWriter writer = new FlowMessageWriter().start(exporter, 0, 0, exportTimeMs);
+    for (int count = 0; count < 30; count++) {
+      int destination = topology.getSwitchCount() + random.nextInt(topology.getHostCount());
+      FlowKey key =
+          new FlowKey(
+              topology.getHostAddress(topology.getSourceDevice(cable)),
+              topology.getHostAddress(destination),
+              1024 + random.nextInt(30_000),
+              TestFabric.SERVICE_PORTS[0],
+              6);
+      FlowRecord record =
+          TestFabric.createRecord(key, false, 100_000, 10, exportTimeMs - random.nextInt(1000));
+      record.octets = random.nextBoolean() ? record.octets : 52 * record.packets;
+      record.ingressIfindex = random.nextBoolean() ? topology.getTargetIfindex(cable) : 0;
+      writer.addRecord(record);
+    }
+    return writer.finish().toByteArray();
+  }
+
   private List<List<byte[]>> exportFlows(List<TestFabric.Flow> exported) {
     return IntStream.range(0, TestFabric.RACK_COUNT)
         .mapToObj(rack -> fabric.exportFlows(rack, exported))
@@ -177,7 +242,7 @@ class TraceSampleTest {
         new CountQuery(
             1,
             false,
-            new byte[2 * topology.getHostCount()],
+            new byte[2 * topology.getHostLinkCount()],
             ExporterCorrection.createMap(),
             TestFabric.SERVICE_PORTS,
             peers.createThresholds(),
@@ -195,9 +260,10 @@ class TraceSampleTest {
     List<BinaryReader> summaries = new ArrayList<>();
     for (int worker = 0; worker < workerCount; worker++) {
       CountScan scan = new CountScan(context, query, new CounterPool());
-      for (int rack = worker; rack < TestFabric.RACK_COUNT; rack += workerCount) {
+      for (int rack = worker; rack < messagesByRack.size(); rack += workerCount) {
         for (byte[] message : messagesByRack.get(rack)) {
-          scan.addMessage(new FlowMessage().wrap(message, 0), topology.findDevice("rack" + rack));
+          FlowMessage wrapped = new FlowMessage().wrap(message, 0);
+          scan.addMessage(wrapped, topology.findSwitch(wrapped.getExporter()));
         }
       }
       summaries.add(new BinaryReader(scan.createSummary().encode()));

@@ -9,20 +9,24 @@ import java.util.Map;
  * The switches of each host of a topology with multihomed hosts. What a trace needs of a host with
  * one or two switches is in one cache line, where the topology's ports take four dependent loads.
  */
-final class HostSwitches {
-  // The fields of a host. The second switch is NONE if there is only one, and MANY_SWITCHES if
-  // there are more than two.
+public final class HostSwitches {
+  /** In place of the second uplink of a host with a LAG, or with more than two switches. */
+  public static final int IRREGULAR = -2;
+
+  /** In place of the second switch of a host with more than two. */
+  public static final int MANY_SWITCHES = -2;
+
+  // The fields of a host. The second switch and uplink are NONE if there is only one.
   private static final int FIRST_SWITCH = 0;
   private static final int SECOND_SWITCH = 1;
   private static final int SECOND_UPLINK = 2;
   private static final int GROUP = 3;
   private static final int ROW_LENGTH = 4;
 
-  private static final int MANY_SWITCHES = -2;
-
   private final Topology topology;
   private final int[] rows;
   private final BitSet multihomedLinks = new BitSet();
+  private boolean hasManySwitches;
 
   HostSwitches(Topology topology) {
     this.topology = topology;
@@ -38,7 +42,11 @@ final class HostSwitches {
             case 2 -> attached[1];
             default -> MANY_SWITCHES;
           };
-      rows[offset + SECOND_UPLINK] = searchPorts(host, rows[offset + SECOND_SWITCH]);
+      rows[offset + SECOND_UPLINK] =
+          attached.length > 2 || topology.getPortCount(host) > attached.length
+              ? IRREGULAR
+              : searchPorts(host, rows[offset + SECOND_SWITCH]);
+      hasManySwitches |= attached.length > 2;
       rows[offset + GROUP] =
           attached.length == 1
               ? attached[0]
@@ -47,6 +55,34 @@ final class HostSwitches {
       if (topology.getPortCount(host) > 1) {
         topology.listLinks(host).forEach(multihomedLinks::set);
       }
+    }
+  }
+
+  /** Returns whether any host has more than two switches. */
+  public boolean hasManySwitches() {
+    return hasManySwitches;
+  }
+
+  /**
+   * Reads the second switch of each of {@code hosts}, in a loop whose cache misses overlap. The
+   * result is arbitrary for an unknown host.
+   */
+  public void readSecondSwitches(int[] hosts, int count, int[] switches) {
+    readField(SECOND_SWITCH, hosts, count, switches);
+  }
+
+  /** Like {@link #readSecondSwitches}, for the directed link to that switch. */
+  public void readSecondUplinks(int[] hosts, int count, int[] uplinks) {
+    readField(SECOND_UPLINK, hosts, count, uplinks);
+  }
+
+  private void readField(int field, int[] hosts, int count, int[] values) {
+    int firstHost = topology.getSwitchCount();
+    for (int index = 0; index < count; index++) {
+      values[index] = ROW_LENGTH * Math.max(0, hosts[index] - firstHost) + field;
+    }
+    for (int index = 0; index < count; index++) {
+      values[index] = rows[values[index]];
     }
   }
 
@@ -60,8 +96,10 @@ final class HostSwitches {
 
   int findUplink(int host, int device) {
     int offset = getOffset(host);
-    if (rows[offset + SECOND_SWITCH] == MANY_SWITCHES) {
-      return searchPorts(host, device);
+    if (rows[offset + SECOND_UPLINK] == IRREGULAR) {
+      return rows[offset + FIRST_SWITCH] == device
+          ? topology.getUplink(host)
+          : searchPorts(host, device);
     }
     // Each mask is all ones, which is NONE, unless its switch matches. A branch would be
     // mispredicted for half of the flows.

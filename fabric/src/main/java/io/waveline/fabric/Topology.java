@@ -378,6 +378,11 @@ public final class Topology {
         || bundles.findBundle(2 * link + 1) != NONE;
   }
 
+  /** Requires {@link #hasMultihomedHosts}. */
+  public HostSwitches getHostSwitches() {
+    return hostSwitches;
+  }
+
   public Bundles getBundles() {
     return bundles;
   }

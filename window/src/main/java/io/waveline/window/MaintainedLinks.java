@@ -52,6 +52,11 @@ public final class MaintainedLinks {
     return device != Topology.NONE && activeDevices.get(device);
   }
 
+  /** Returns the links that are in maintenance, or have recently been. */
+  public IntStream listRecentLinks() {
+    return allLinks.stream();
+  }
+
   public IntStream listLinks() {
     return activeLinks.stream();
   }

@@ -1,7 +1,6 @@
 package io.waveline.detector.shard;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Objects;
@@ -41,13 +40,10 @@ public final class CounterPool {
   /** Returns a zeroed array of at least {@code wordCount} elements. */
   long[] borrowWords(int wordCount) {
     long[] words = idleWords.poll();
-    if (words == null || words.length < wordCount) {
-      return new long[wordCount];
-    }
-    Arrays.fill(words, 0);
-    return words;
+    return words == null || words.length < wordCount ? new long[wordCount] : words;
   }
 
+  /** All of {@code words} must be 0. */
   void returnWords(long[] words) {
     idleWords.push(words);
   }

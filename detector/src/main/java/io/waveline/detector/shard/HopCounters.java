@@ -6,6 +6,7 @@ import static io.waveline.detector.shard.HopIncrements.PACKED_LOAD_MASK;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.LinkRows;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.tracing.FixedBundles;
 import io.waveline.fabric.tracing.PathColumns;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,7 +58,7 @@ final class HopCounters {
     directedLinkCount = topology.getDirectedLinkCount();
 
     // A record with an unknown host adds zero to hop 0, which must therefore exist.
-    words = pool.borrowWords((directedLinkCount + 1) * WORD_COUNT);
+    words = pool.borrowWords((new FixedBundles(topology).getEndHop() + 1) * WORD_COUNT);
     // The hop of a multihomed host can be a bundle, whose number has no bound.
     remoteIncrements =
         topology.getHostLinkCount() > MAX_CACHED_HOST_LINKS && !topology.hasMultihomedHosts()
@@ -67,7 +68,7 @@ final class HopCounters {
 
   void ensureBundleCapacity(int bundleCount) {
     if ((directedLinkCount + bundleCount) * WORD_COUNT > words.length) {
-      int hopCount = directedLinkCount + Math.max(2 * bundleCount, directedLinkCount / 16);
+      int hopCount = (directedLinkCount + bundleCount) / 8 * 9 + BLOCK_ROWS;
       words = Arrays.copyOf(words, hopCount * WORD_COUNT);
     }
   }
@@ -156,7 +157,72 @@ final class HopCounters {
     addCarry(hop, LinkRows.UNTRACED_AMBIGUOUS, count);
   }
 
-  /** Returns the table to the pool, so it is the last call. */
+  /** Discards all counts. */
+  void clearTable() {
+    drainIncrements();
+    Arrays.fill(words, 0);
+  }
+
+  /** Returns the hops from {@code firstHop} on that have a count beyond their fields. */
+  int[] listCarriedHops(int firstHop) {
+    return Arrays.stream(carries.getSortedKeys())
+        .mapToInt(key -> (int) (key >> COLUMN_BITS))
+        .filter(hop -> hop >= firstHop)
+        .distinct()
+        .toArray();
+  }
+
+  /**
+   * Adds the fields of the first {@code count} of {@code hops}, which must have no carries, times
+   * their weights to the rows of {@code columns} with the same index.
+   *
+   * @param squares by role and row: gets the scored records times {@code squaredWeights}
+   */
+  void addWeightedRows(
+      int[] hops,
+      long[] weights,
+      long[] squaredWeights,
+      int count,
+      long[][] columns,
+      long[][] squares) {
+    for (int word = 0; word < WORD_COUNT; word++) {
+      long[] values = blockWords[word];
+      long bits = 0;
+      for (int row = 0; row < count; row++) {
+        values[row] = words[hops[row] * WORD_COUNT + word] & -weights[row] >> 63;
+        bits |= values[row];
+      }
+      for (Column column : COLUMNS) {
+        if (column.word == word && column.field.unpackValue(bits) != 0) {
+          addProducts(values, column.field, weights, count, columns[column.index]);
+        }
+      }
+      if (word != LOAD_WORD && bits != 0) {
+        long[] scoredColumn = columns[word == DATA_WORD ? LinkRows.SCORED : LinkRows.ACK_SCORED];
+        long[] squaresColumn = squares[word / ACK_WORD];
+        for (int row = 0; row < count; row++) {
+          long unscoredCount = HopIncrements.UNSCORED.unpackValue(values[row]);
+          scoredColumn[row] -= weights[row] * unscoredCount;
+          squaresColumn[row] +=
+              squaredWeights[row]
+                  * (HopIncrements.RECORDS.unpackValue(values[row]) - unscoredCount);
+        }
+      }
+    }
+  }
+
+  void clearHops(int firstHop, int endHop) {
+    Arrays.fill(words, firstHop * WORD_COUNT, endHop * WORD_COUNT, 0);
+  }
+
+  private static void addProducts(
+      long[] words, PackedField field, long[] weights, int count, long[] sums) {
+    for (int row = 0; row < count; row++) {
+      sums[row] += weights[row] * field.unpackValue(words[row]);
+    }
+  }
+
+  /** Returns the table to the pool, so it is the last call. All counts must have been taken. */
   void releaseTable() {
     pool.returnWords(words);
   }

@@ -8,21 +8,46 @@ import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.LinkRows;
 import io.waveline.detector.scoring.GroupHistograms;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.tracing.FixedBundles;
 import io.waveline.fabric.tracing.LinkBundle;
 import io.waveline.fabric.tracing.Tracer;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 
-/** Encodes {@link HopCounters} as the link rows of a summary. */
+/**
+ * Encodes {@link HopCounters} as the link rows of a summary. Each bundle's counts are spread over
+ * its links with integer weights, so that sums are exact.
+ */
 final class HopEncoder {
+  /** The columns of a block of weighted rows are followed by the squares of data and of ACKs. */
+  private static final int SPREAD_COLUMN_COUNT = COLUMN_COUNT + 2;
+
   private final HopCounters counters;
   private final Tracer tracer;
+  private final FixedBundles fixed;
   private final int directedLinkCount;
   private final int firstUncertainLink;
   private final long[][] columns = new long[COLUMN_COUNT][BLOCK_ROWS];
+  private final long[][] squareColumns = new long[COLUMN_COUNT][BLOCK_ROWS];
+
+  private final long[] rowBits = new long[BLOCK_ROWS];
+
+  // By position among a link's fixed bundles, and by row of a block.
+  private final int[][] hops = new int[FixedBundles.MAX_COUNT_PER_LINK][BLOCK_ROWS];
+  private final long[][] weights = new long[FixedBundles.MAX_COUNT_PER_LINK][BLOCK_ROWS];
+  private final long[][] squaredWeights = new long[FixedBundles.MAX_COUNT_PER_LINK][BLOCK_ROWS];
+
+  // By position among one link's fixed bundles.
+  private final int[] linkHops = new int[FixedBundles.MAX_COUNT_PER_LINK];
+  private final float[] linkProbabilities = new float[FixedBundles.MAX_COUNT_PER_LINK];
+
+  /** By first link of a block: the shares of {@link #spreadBundle}, by row and then by column. */
+  private final Int2ObjectOpenHashMap<long[]> spreadBlocks = new Int2ObjectOpenHashMap<>();
 
   HopEncoder(Topology topology, HopCounters counters, Tracer tracer) {
     this.counters = counters;
     this.tracer = tracer;
+    fixed = tracer.getFixedBundles();
     directedLinkCount = topology.getDirectedLinkCount();
     firstUncertainLink = topology.hasMultihomedHosts() ? 0 : 2 * topology.getHostLinkCount();
   }
@@ -30,23 +55,36 @@ final class HopEncoder {
   /** Moves the counts into a summary, so that a later one has only what was added since. */
   CountSummary createSummary(CounterMap statistics, GroupHistograms histograms) {
     counters.drainIncrements();
-    int rowCount = tracer.getBundleCount() == 0 ? 0 : directedLinkCount - firstUncertainLink;
-    long[] weighted = new long[rowCount * LinkRows.STRIDE];
-    long[] squared = new long[2 * rowCount];
-    spreadBundles(weighted, squared);
+    for (int hop : counters.listCarriedHops(directedLinkCount)) {
+      spreadBundle(hop);
+    }
+    for (int hop = fixed.getEndHop(); hop < directedLinkCount + tracer.getBundleCount(); hop++) {
+      spreadBundle(hop);
+    }
+    LinkRows weightedRows = new LinkRows();
+    LinkRows squaredRows = new LinkRows();
+    for (int firstLink = firstUncertainLink & -BLOCK_ROWS;
+        firstLink < directedLinkCount && tracer.getBundleCount() > 0;
+        firstLink += BLOCK_ROWS) {
+      gatherBlock(firstLink);
+      moveBlock(firstLink, columns, weightedRows);
+      moveBlock(firstLink, squareColumns, squaredRows);
+    }
+    counters.clearHops(directedLinkCount, fixed.getEndHop());
     return new CountSummary(
         statistics,
         histograms,
         encodeExactRows(),
-        encodeUncertainRows(weighted),
-        encodeSquares(squared));
+        weightedRows.toByteArray(),
+        squaredRows.toByteArray());
   }
 
-  static int getWeight(LinkBundle bundle, int member) {
-    return Math.clamp(
-        Math.round(bundle.probabilities()[member] * LinkRows.FULL_WEIGHT),
-        1,
-        LinkRows.FULL_WEIGHT - 1);
+  static int getWeight(float probability) {
+    return Math.clamp(Math.round(probability * LinkRows.FULL_WEIGHT), 1, LinkRows.FULL_WEIGHT - 1);
+  }
+
+  private static int squareWeight(int weight) {
+    return (weight * weight + LinkRows.FULL_WEIGHT - 1) / LinkRows.FULL_WEIGHT;
   }
 
   private byte[] encodeExactRows() {
@@ -58,50 +96,96 @@ final class HopEncoder {
     return rows.toByteArray();
   }
 
-  /** Spreads each bundle's counts over its links, with integer weights so that sums are exact. */
-  private void spreadBundles(long[] weighted, long[] squared) {
-    long[] row = new long[COLUMN_COUNT];
-    for (int hop = directedLinkCount; hop < directedLinkCount + tracer.getBundleCount(); hop++) {
-      if (counters.takeBlock(hop, hop + 1, columns) != 0) {
-        Arrays.setAll(row, column -> columns[column][0]);
-        spreadRow(row, tracer.getBundle(hop), weighted, squared);
-      }
+  /** Moves the counts of one bundle to {@link #spreadBlocks}. */
+  private void spreadBundle(int hop) {
+    if (counters.takeBlock(hop, hop + 1, columns) == 0) {
+      return;
     }
-  }
-
-  private byte[] encodeUncertainRows(long[] table) {
-    LinkRows rows = new LinkRows();
-    for (int row = 0; row < table.length / LinkRows.STRIDE; row++) {
-      rows.moveRow(firstUncertainLink + row, table, row * LinkRows.STRIDE);
-    }
-    return rows.toByteArray();
-  }
-
-  /** {@code squares} has two elements for each link: of data and of ACKs. */
-  private byte[] encodeSquares(long[] squares) {
-    LinkRows rows = new LinkRows();
-    long[] row = new long[COLUMN_COUNT];
-    for (int index = 0; index < squares.length / 2; index++) {
-      row[LinkRows.SCORED] = squares[2 * index];
-      row[LinkRows.ACK_SCORED] = squares[2 * index + 1];
-      if ((squares[2 * index] | squares[2 * index + 1]) != 0) {
-        rows.moveRow(firstUncertainLink + index, row, 0);
-      }
-    }
-    return rows.toByteArray();
-  }
-
-  private void spreadRow(long[] row, LinkBundle bundle, long[] weighted, long[] squared) {
+    LinkBundle bundle = tracer.getBundle(hop);
     for (int member = 0; member < bundle.directedLinks().length; member++) {
-      int index = bundle.directedLinks()[member] - firstUncertainLink;
-      int offset = index * LinkRows.STRIDE;
-      int weight = getWeight(bundle, member);
-      int squaredWeight = Math.ceilDiv(weight * weight, LinkRows.FULL_WEIGHT);
-      squared[2 * index] += squaredWeight * row[LinkRows.SCORED];
-      squared[2 * index + 1] += squaredWeight * row[LinkRows.ACK_SCORED];
+      int link = bundle.directedLinks()[member];
+      long[] block =
+          spreadBlocks.computeIfAbsent(
+              link & -BLOCK_ROWS, _ -> new long[BLOCK_ROWS * SPREAD_COLUMN_COUNT]);
+      int offset = link % BLOCK_ROWS * SPREAD_COLUMN_COUNT;
+      int weight = getWeight(bundle.probabilities()[member]);
       for (int column = 0; column < COLUMN_COUNT; column++) {
-        weighted[offset + column] += weight * row[column];
+        block[offset + column] += weight * columns[column][0];
+      }
+      block[offset + COLUMN_COUNT] += squareWeight(weight) * columns[LinkRows.SCORED][0];
+      block[offset + COLUMN_COUNT + 1] += squareWeight(weight) * columns[LinkRows.ACK_SCORED][0];
+    }
+    for (long[] column : columns) {
+      column[0] = 0;
+    }
+  }
+
+  /** Fills {@link #columns} and {@link #squareColumns} with all rows of one block. */
+  private void gatherBlock(int firstLink) {
+    long[][] squares = {squareColumns[LinkRows.SCORED], squareColumns[LinkRows.ACK_SCORED]};
+    long[] block = spreadBlocks.remove(firstLink);
+    for (int column = 0; block != null && column < SPREAD_COLUMN_COUNT; column++) {
+      long[] values = column < COLUMN_COUNT ? columns[column] : squares[column - COLUMN_COUNT];
+      for (int row = 0; row < BLOCK_ROWS; row++) {
+        values[row] = block[row * SPREAD_COLUMN_COUNT + column];
       }
     }
+    int rowCount = Math.min(BLOCK_ROWS, directedLinkCount - firstLink);
+    int maxCount =
+        fixed.getEndHop() > directedLinkCount ? listFixedBundles(firstLink, rowCount) : 0;
+    for (int index = 0; index < maxCount; index++) {
+      counters.addWeightedRows(
+          hops[index], weights[index], squaredWeights[index], rowCount, columns, squares);
+      Arrays.fill(weights[index], 0);
+    }
+  }
+
+  /** Fills {@link #hops} and their weights, and returns the most bundles that a link has. */
+  private int listFixedBundles(int firstLink, int rowCount) {
+    int maxCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int count = fixed.listBundles(firstLink + row, linkHops, linkProbabilities);
+      for (int index = 0; index < count; index++) {
+        int weight = getWeight(linkProbabilities[index]);
+        hops[index][row] = linkHops[index];
+        weights[index][row] = weight;
+        squaredWeights[index][row] = squareWeight(weight);
+      }
+      maxCount = Math.max(maxCount, count);
+    }
+    return maxCount;
+  }
+
+  /** Appends the rows of {@code blockColumns} that have a count, and clears them. */
+  private void moveBlock(int firstLink, long[][] blockColumns, LinkRows rows) {
+    Arrays.fill(rowBits, 0);
+    for (long[] values : blockColumns) {
+      for (int row = 0; row < BLOCK_ROWS; row++) {
+        rowBits[row] |= values[row];
+      }
+    }
+    long rowMask = 0;
+    for (int row = 0; row < BLOCK_ROWS; row++) {
+      rowMask |= -rowBits[row] >>> 63 << row;
+    }
+    if (rowMask == 0) {
+      return;
+    }
+    for (int column = 0; rowMask != -1 && column < COLUMN_COUNT; column++) {
+      compactRows(blockColumns[column], rowMask);
+    }
+    rows.addBlock(firstLink, rowMask, blockColumns);
+  }
+
+  private static void compactRows(long[] values, long rowMask) {
+    long bits = 0;
+    for (long value : values) {
+      bits |= value;
+    }
+    int count = 0;
+    for (long rows = bits == 0 ? 0 : rowMask; rows != 0; rows &= rows - 1) {
+      values[count++] = values[Long.numberOfTrailingZeros(rows)];
+    }
+    Arrays.fill(values, count, bits == 0 ? 0 : BLOCK_ROWS, 0);
   }
 }

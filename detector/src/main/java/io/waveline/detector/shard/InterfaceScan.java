@@ -24,6 +24,7 @@ final class InterfaceScan {
   private final RecordScorer scorer;
   private final MeteringPoints points;
   private final TracedRecords traced;
+  private final ReportedPorts ports;
   private final HopReports reports;
   private final AttachmentScan attachments;
   private final boolean hasOpaqueSwitch;
@@ -42,6 +43,7 @@ final class InterfaceScan {
       RecordScorer scorer,
       MeteringPoints points,
       TracedRecords traced,
+      ReportedPorts ports,
       HopReports reports) {
     this.topology = topology;
     this.chunks = chunks;
@@ -49,6 +51,7 @@ final class InterfaceScan {
     this.scorer = scorer;
     this.points = points;
     this.traced = traced;
+    this.ports = ports;
     this.reports = reports;
     attachments = new AttachmentScan(topology);
     hasOpaqueSwitch =
@@ -67,12 +70,13 @@ final class InterfaceScan {
       if (chunks.exporters[row] != Topology.NONE) {
         checkPorts(flow, row, chunks.exporters[row]);
         if (memberCounts.length > 0
-            && (isMember(traced.findEgressCable(row)) || isMember(traced.findIngressCable(row)))) {
+            && (isMember(ports.findEgressCable(row)) || isMember(ports.findIngressCable(row)))) {
           memberCounts[chunks.exporters[row]]++;
         }
       }
     }
-    for (int row = 0; row < chunks.columns.size; row++) {
+    for (int position = 0; position < points.laterRowCount; position++) {
+      int row = points.laterRows[position];
       // The sampled rows give an uplink several senders even if one host has all outliers.
       if (scorer.levels[row] > 0 || chunks.sampledRows.get(row)) {
         checkRemoteIngress(row, chunks.exporters[row]);
@@ -81,8 +85,8 @@ final class InterfaceScan {
     for (int flow = 0; hasOpaqueSwitch && flow < traced.batch.size(); flow++) {
       int row = traced.rows[flow];
       if (chunks.exporters[row] != Topology.NONE) {
-        countRecord(flow, traced.findEgressCable(row));
-        countRecord(flow, traced.findIngressCable(row));
+        countRecord(flow, ports.findEgressCable(row));
+        countRecord(flow, ports.findIngressCable(row));
         if (scorer.levels[row] > 0 || traced.testReference(row) != 0) {
           reportHops(flow, row);
         }
@@ -123,12 +127,12 @@ final class InterfaceScan {
         status == TraceStatus.OPAQUE
             || status == TraceStatus.OPAQUE_CHANGED
             || topology.hasCableChoices();
-    int egressLink = traced.findEgressCable(row);
+    int egressLink = ports.findEgressCable(row);
     if (hasAlternatives(egressLink)
         && (isOpaque || traced.tracer.isOpaque(chunks.exporters[row]))) {
       reportHop(row, egressLink);
     }
-    int ingressLink = traced.findIngressCable(row);
+    int ingressLink = ports.findIngressCable(row);
     if (isOpaque && hasAlternatives(ingressLink)) {
       reportHop(row, ingressLink);
     }
@@ -141,7 +145,7 @@ final class InterfaceScan {
         && !points.isSourceSwitch(row)
         && traits.hasTrait(row, RecordTraits.KNOWN_HOSTS)
         && topology.isAttached(traits.destinationHosts[row], exporter)
-        && findIngressLeader(row, exporter) < 2 * topology.getHostLinkCount()) {
+        && ports.findIngressLeader(row) < 2 * topology.getHostLinkCount()) {
       attachments.addRemoteIngress(exporter, ifindex, getSourceLink(row));
     }
   }
@@ -167,8 +171,8 @@ final class InterfaceScan {
             : exporter
                 == HostProfile.getSwitch(
                     (isAckOnly ? scorer.senderProfiles : scorer.receiverProfiles)[row]);
-    int ingressLink = findIngressLeader(row, exporter);
-    int egressLink = traced.pinnedLinks[flow];
+    int ingressLink = ports.findIngressLeader(row);
+    int egressLink = traced.batch.getPinnedLink(flow);
     if (chunks.columns.egressIfindex[row] != 0 && !isDestinationSwitch) {
       checkCounts[
           PortCheck.CORE_EGRESS.getIndex(
@@ -205,13 +209,6 @@ final class InterfaceScan {
 
   private boolean hasAlternatives(int directedLink) {
     return directedLink != Topology.NONE && ParallelLinks.hasSet(topology, directedLink >> 1);
-  }
-
-  private int findIngressLeader(int row, int exporter) {
-    int ifindex = chunks.columns.ingressIfindex[row];
-    int leader =
-        ifindex == 0 ? Topology.NONE : topology.getBundles().findReportedLeader(exporter, ifindex);
-    return leader == Topology.NONE ? Topology.NONE : leader ^ 1;
   }
 
   /** Returns whether the path has {@code ingressLink}, or another link of the LAG at its target. */

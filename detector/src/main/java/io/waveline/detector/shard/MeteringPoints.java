@@ -10,6 +10,7 @@ import io.waveline.detector.rounds.ExporterCounts;
 import io.waveline.detector.rounds.UnknownLoad;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.detector.scoring.HostProfile;
+import io.waveline.fabric.HostSwitches;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
@@ -45,6 +46,7 @@ final class MeteringPoints {
   private final IntArrayList runStarts;
   private final RecordTraits traits;
   private final RecordScorer scorer;
+  private final ReportedPorts ports;
 
   /** The {@link ExporterCorrection#flags} by switch index plus one. */
   private final byte[] exporterFlags;
@@ -57,20 +59,22 @@ final class MeteringPoints {
   /** 1 for a flow from the exporter's hosts to another switch that is no repetition, or else 0. */
   private final int[] outboundCounts = new int[CAPACITY];
 
-  // By row. Loops of their own overlap the cache misses.
-  private final int[] sourceUplinks = new int[CAPACITY];
-  private final int[] destinationUplinks = new int[CAPACITY];
+  // By row, with multihomed hosts: see HostSwitches.
+  private final int[] secondSourceSwitches = new int[CAPACITY];
+  private final int[] secondDestinationSwitches = new int[CAPACITY];
 
   MeteringPoints(
       Topology topology,
       Int2ObjectMap<ExporterCorrection> corrections,
       RecordChunks chunks,
       RecordTraits traits,
-      RecordScorer scorer) {
+      RecordScorer scorer,
+      ReportedPorts ports) {
     this.topology = topology;
     this.corrections = corrections;
     this.traits = traits;
     this.scorer = scorer;
+    this.ports = ports;
     layout = FabricLayout.of(topology);
     columns = chunks.columns;
     exporters = chunks.exporters;
@@ -116,10 +120,15 @@ final class MeteringPoints {
       return true;
     }
     // A standby switch has no outbound flows, and so seems to omit them.
-    return topology.hasMultihomedHosts()
-        && traits.hasTrait(row, KNOWN_HOSTS)
-        && Arrays.stream(topology.listAttachedSwitches(traits.sourceHosts[row]))
-            .anyMatch(device -> exportsOutboundFlows(device, row));
+    if (!topology.hasMultihomedHosts() || !traits.hasTrait(row, KNOWN_HOSTS)) {
+      return false;
+    }
+    int second = secondSourceSwitches[row];
+    return second == HostSwitches.MANY_SWITCHES
+        ? Arrays.stream(topology.listAttachedSwitches(traits.sourceHosts[row]))
+            .anyMatch(device -> exportsOutboundFlows(device, row))
+        : exportsOutboundFlows(getFirstSwitch(row, 0), row)
+            || (second != Topology.NONE && exportsOutboundFlows(second, row));
   }
 
   boolean exportsOutboundFlows(int device, int row) {
@@ -160,30 +169,46 @@ final class MeteringPoints {
    * switch.
    */
   private void selectAmongSourceSwitches(int rowCount) {
-    findUplinks(traits.sourceHosts, rowCount, sourceUplinks);
-    findUplinks(traits.destinationHosts, rowCount, destinationUplinks);
+    HostSwitches hosts = topology.getHostSwitches();
+    hosts.readSecondSwitches(traits.sourceHosts, rowCount, secondSourceSwitches);
+    hosts.readSecondSwitches(traits.destinationHosts, rowCount, secondDestinationSwitches);
+    int firstCoreLink = 2 * topology.getHostLinkCount();
     for (int row = 0; row < rowCount; row++) {
       int exporter = exporters[row];
-      int host = traits.sourceHosts[row];
-      if (!traits.hasTrait(row, KNOWN_HOSTS) || sourceUplinks[row] == Topology.NONE) {
+      int second = secondSourceSwitches[row];
+      if (!traits.hasTrait(row, KNOWN_HOSTS)
+          || exporter == Topology.NONE
+          || testAttached(row, 0, second) == 0) {
         continue;
       }
-      boolean isTransit =
-          topology.getAttachmentGroup(host) != exporter
-              && columns.ingressIfindex[row] != 0
-              && topology.getBundles().findReportedLeader(exporter, columns.ingressIfindex[row])
-                  >= 2 * topology.getHostLinkCount();
-      sourceSwitches[row] = isTransit ? findOtherSwitch(host, exporter) : exporter;
-      outboundCounts[row] = isTransit || destinationUplinks[row] != Topology.NONE ? 0 : 1;
+      int ingressCable = ports.ingressCables[row];
+      int ingressLink = ingressCable == Topology.NONE ? ports.findIngressLeader(row) : ingressCable;
+      if (ingressLink >= firstCoreLink && second != Topology.NONE) {
+        sourceSwitches[row] = findOtherSwitch(traits.sourceHosts[row], exporter);
+        outboundCounts[row] = 0;
+      } else {
+        sourceSwitches[row] = exporter;
+        outboundCounts[row] = 1 - testAttached(row, 1, secondDestinationSwitches[row]);
+      }
     }
   }
 
-  /** Finds each host's link to the exporter, which is arbitrary for an unknown host. */
-  private void findUplinks(int[] hosts, int rowCount, int[] uplinks) {
-    for (int row = 0; row < rowCount; row++) {
-      uplinks[row] =
-          topology.findUplink(Math.max(hosts[row], topology.getSwitchCount()), exporters[row]);
+  /** Returns the lowest switch of the record's source for {@code end} 0, or of its destination. */
+  private int getFirstSwitch(int row, int end) {
+    int sender = HostProfile.getSwitch(scorer.senderProfiles[row]);
+    int receiver = HostProfile.getSwitch(scorer.receiverProfiles[row]);
+    return sender ^ ((sender ^ receiver) & -(traits.testTrait(row, ACK_ONLY) ^ end));
+  }
+
+  /** Returns 1 if the exporter has a link to the known host at {@code end}, and otherwise 0. */
+  private int testAttached(int row, int end, int secondSwitch) {
+    int exporter = exporters[row];
+    if (secondSwitch == HostSwitches.MANY_SWITCHES) {
+      int host = (end == 0 ? traits.sourceHosts : traits.destinationHosts)[row];
+      return topology.isAttached(host, exporter) ? 1 : 0;
     }
+    return testZero(exporter ^ getFirstSwitch(row, end))
+        | testZero((exporter + 1) ^ (secondSwitch + 1));
   }
 
   private int findOtherSwitch(int host, int device) {

@@ -10,6 +10,7 @@ import io.waveline.detector.rounds.ReportKeys;
 import io.waveline.detector.rounds.SampleRequest;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.tracing.FixedBundles;
 import io.waveline.fabric.tracing.LinkBundle;
 import io.waveline.fabric.tracing.Tracer;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What a worker keeps after counting: the outliers, a sample of the other records, and the
@@ -72,9 +74,10 @@ final class RetainedRecords {
     private final int directedLinkCount = topology.getDirectedLinkCount();
     private final Int2IntOpenHashMap candidateIndexes = new Int2IntOpenHashMap();
 
-    /** For each bundle and band, the highest hash limit among the bundle's links. */
-    private final int[] bundleLimits = new int[tracer.getBundleCount() * BAND_COUNT];
+    /** By bundle with a candidate, and by band: the highest hash limit among its links. */
+    private final Int2ObjectOpenHashMap<int[]> limitsByBundle = new Int2ObjectOpenHashMap<>();
 
+    private final BitSet selectedHops = new BitSet();
     private final BitSet excludedBundles = new BitSet();
 
     /** By directed link and by bundle: the requests for samples of its flows. */
@@ -87,7 +90,6 @@ final class RetainedRecords {
 
     Collector(EvidenceQuery query) {
       this.query = query;
-      BitSet selectedHops = new BitSet();
       for (int index = 0; index < query.links().length; index++) {
         selectedHops.set(2 * query.links()[index], 2 * query.links()[index] + 2);
         candidates.set(query.links()[index]);
@@ -97,26 +99,33 @@ final class RetainedRecords {
         requestsByHop.put(2 * request.link(), List.of(request));
         requestsByHop.put(2 * request.link() + 1, List.of(request));
       }
-      for (int bundle = 0; bundle < tracer.getBundleCount(); bundle++) {
-        for (int directedLink : tracer.getBundle(directedLinkCount + bundle).directedLinks()) {
-          for (int band = 0; band < BAND_COUNT; band++) {
-            bundleLimits[bundle * BAND_COUNT + band] =
-                Math.max(
-                    bundleLimits[bundle * BAND_COUNT + band], getHashLimit(directedLink, band));
-          }
-          if (query.excludedLinks().get(directedLink >> 1)) {
-            excludedBundles.set(bundle);
-          }
-          if (candidates.get(directedLink >> 1)) {
-            selectedHops.set(directedLinkCount + bundle);
-            requestsByHop
-                .computeIfAbsent(directedLinkCount + bundle, _ -> new ArrayList<>())
-                .addAll(requestsByHop.getOrDefault(directedLink, List.of()));
-          }
+      FixedBundles fixed = tracer.getFixedBundles();
+      IntStream.concat(candidates.stream(), query.excludedLinks().stream())
+          .distinct()
+          .flatMap(link -> IntStream.of(2 * link, 2 * link + 1))
+          .forEach(link -> fixed.listBundles(link).forEach(hop -> addMember(hop, link)));
+      int hopCount = directedLinkCount + tracer.getBundleCount();
+      for (int hop = fixed.getEndHop(); hop < hopCount; hop++) {
+        for (int directedLink : tracer.getBundle(hop).directedLinks()) {
+          addMember(hop, directedLink);
         }
       }
-      int hopCount = directedLinkCount + tracer.getBundleCount();
       hopBits = Arrays.copyOf(selectedHops.toLongArray(), Math.ceilDiv(hopCount, Long.SIZE));
+    }
+
+    private void addMember(int bundleHop, int directedLink) {
+      if (query.excludedLinks().get(directedLink >> 1)) {
+        excludedBundles.set(bundleHop - directedLinkCount);
+      }
+      if (!candidates.get(directedLink >> 1)) {
+        return;
+      }
+      selectedHops.set(bundleHop);
+      int[] limits = limitsByBundle.computeIfAbsent(bundleHop, _ -> new int[BAND_COUNT]);
+      Arrays.setAll(limits, band -> Math.max(limits[band], getHashLimit(directedLink, band)));
+      requestsByHop
+          .computeIfAbsent(bundleHop, _ -> new ArrayList<>())
+          .addAll(requestsByHop.getOrDefault(directedLink, List.of()));
     }
 
     void visitOutlier(OutlierStore.Page storePage, int offset, int firstHop) {
@@ -133,8 +142,9 @@ final class RetainedRecords {
           hashLimit = Math.max(hashLimit, getHashLimit(hop, band));
           isExcluded |= query.excludedLinks().get(hop >> 1);
         } else {
-          hashLimit =
-              Math.max(hashLimit, bundleLimits[(hop - directedLinkCount) * BAND_COUNT + band]);
+          if (OutlierStore.isSelectedHop(pageHops[index], hopBits)) {
+            hashLimit = Math.max(hashLimit, limitsByBundle.get(hop)[band]);
+          }
           isExcluded |= band != Severity.MILD && excludedBundles.get(hop - directedLinkCount);
         }
       }
@@ -190,11 +200,14 @@ final class RetainedRecords {
           weights.add(LinkRows.FULL_WEIGHT);
           continue;
         }
+        if (!OutlierStore.isSelectedHop(pageHops[index], hopBits)) {
+          continue;
+        }
         LinkBundle bundle = tracer.getBundle(hop);
         for (int member = 0; member < bundle.directedLinks().length; member++) {
           if (candidates.get(bundle.directedLinks()[member] >> 1)) {
             hops.add(ReportKeys.encodeHop(bundle.directedLinks()[member], role));
-            weights.add(HopEncoder.getWeight(bundle, member));
+            weights.add(HopEncoder.getWeight(bundle.probabilities()[member]));
           }
         }
       }

@@ -89,10 +89,8 @@ public final class HashKeys {
   public void computeHashes(int count, int[] seeds, int[] crc32Masks, int[] hashes) {
     System.arraycopy(seeds, 0, hashes, 0, count);
     if (hasIpv6Key) {
-      for (int[] blocks : leadingBlocks) {
-        for (int row = 0; row < count; row++) {
-          hashes[row] = blend(hashes[row], foldBlock(hashes[row], blocks[row]), ipv6Masks[row]);
-        }
+      for (int block = 0; block < leadingBlocks.length; block += 2) {
+        foldIpv6Blocks(count, leadingBlocks[block], leadingBlocks[block + 1], hashes);
       }
     }
     for (int row = 0; row < count; row++) {
@@ -105,6 +103,23 @@ public final class HashKeys {
       for (int row = 0; row < count; row++) {
         hashes[row] = blend(hashes[row], checksums[row] ^ seeds[row], crc32Masks[row]);
       }
+    }
+  }
+
+  /** Like the above, for the first {@code rowCount} of {@code rows}. It is not vectorized. */
+  public void computeHashes(int[] rows, int rowCount, int[] seeds, int[] crc32Masks, int[] hashes) {
+    for (int position = 0; position < rowCount; position++) {
+      int row = rows[position];
+      hashes[row] = computeHash(row, seeds[row], needsCrc32 && crc32Masks[row] == FlatTables.CRC32);
+    }
+  }
+
+  private void foldIpv6Blocks(int count, int[] upperWords, int[] lowerWords, int[] hashes) {
+    for (int row = 0; row < count; row++) {
+      int state = hashes[row];
+      hashes[row] =
+          blend(
+              state, foldBlock(foldBlock(state, upperWords[row]), lowerWords[row]), ipv6Masks[row]);
     }
   }
 
@@ -125,8 +140,11 @@ public final class HashKeys {
 
   private void setIpv6Keys(int count, AddressColumns sources, AddressColumns destinations) {
     for (int row = 0; row < count; row++) {
-      int mask = IpAddress.isIpv4(sources.highs[row], sources.lows[row]) ? 0 : -1;
-      ipv6Masks[row] = mask;
+      long bits = sources.highs[row] | (sources.lows[row] ^ IpAddress.IPV4_PREFIX) >>> Integer.SIZE;
+      ipv6Masks[row] = (int) ((bits | -bits) >> 63);
+    }
+    for (int row = 0; row < count; row++) {
+      int mask = ipv6Masks[row];
       firstBlocks[row] = blend(firstBlocks[row], (int) (destinations.lows[row] >>> 32), mask);
       tails[row] ^= (IPV4_KEY_LENGTH ^ IPV6_KEY_LENGTH) & mask;
     }
