@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.DestinationClasses;
@@ -160,7 +159,6 @@ final class RouteDerivationTest {
 
   /** With host routes, no flow toward h2 takes t2 while their link is down. With MLAG, some do. */
   @Test
-  @ExpectedFailure(bug = "derived-host-routes", message = "links of the known paths")
   void statesNoKnownRouteOverTheSwitchOfAHostLinkThatIsDown() {
     LeafSpine fabric = new LeafSpine(EcmpHash.OPAQUE);
     fabric.devices.add(new Device("t3", "tor", "", null, EcmpHash.OPAQUE, 3, SamplingMode.NONE, 0));
@@ -189,6 +187,41 @@ final class RouteDerivationTest {
                   .mapToObj(link -> topology.getLinkId(link >> 1)))
           .as("links of the known paths")
           .doesNotContain("t2-s1", "t2-s2");
+    }
+  }
+
+  @Test
+  void pathsToAHostAreUnknownWhileItsSecondLinkIsDownOrDoubtful() {
+    for (int seed = 0; seed < 40; seed++) {
+      RandomFabric fabric = new RandomFabric(seed, EcmpHash.OPAQUE);
+      int switchCount = fabric.topology.getSwitchCount();
+      String otherSwitch = "s" + fabric.random.nextInt(1, switchCount);
+      List<Link> links = new ArrayList<>(fabric.links);
+      links.add(new Link("second", "h0-1", 2, otherSwitch, 1000, 25));
+      Topology topology = RandomFabric.buildTopology(fabric.devices, links);
+      ShortestPathRoutes routes = new ShortestPathRoutes(topology);
+      RoutingHistory history = new RoutingHistory();
+      history.apply(RouteBatch.of(routes.deriveUpdates(0), 0));
+      BitSet doubtfulLinks = new BitSet();
+      doubtfulLinks.set(topology.findLink("second"), seed % 2 == 0);
+
+      routes.setLinkState(topology.findLink("second"), seed % 2 == 0);
+      routes.setDoubtfulLinks(doubtfulLinks);
+      history.apply(RouteBatch.of(routes.deriveUpdates(1), 1));
+      routes.setLinkState(topology.findLink("second"), true);
+      routes.setDoubtfulLinks(new BitSet());
+      history.apply(RouteBatch.of(routes.deriveUpdates(2), 2));
+
+      RoutingView view = history.getView(topology, 1, 1);
+      assertKnownPathsAreTrue(view, new BitSet());
+      for (int source = switchCount; source < topology.getDeviceCount(); source++) {
+        boolean isLocal =
+            topology.isAttached(topology.findDevice("h0-1"), topology.getAttachedSwitch(source));
+        IpAddress address = topology.getHostAddress(topology.findDevice("h0-1"));
+        assertThat(PathSet.findPaths(view, source, address, 1).obstacleBySwitch().values())
+            .matches(obstacles -> obstacles.contains(PathSet.Obstacle.UNKNOWN_ROUTE) != isLocal);
+      }
+      assertSameTablesAsFreshStart(history.getView(topology, 2, 2), new BitSet());
     }
   }
 

@@ -213,8 +213,8 @@ public final class DerivedRouteFeed {
       }
     }
     BitSet doubtfulLinks = linkStates.findDoubtfulLinks();
-    doubtfulLinks.clear(0, topology.getHostLinkCount());
     routes.setDoubtfulLinks(doubtfulLinks);
+    doubtfulLinks.clear(0, topology.getHostLinkCount());
     for (RouteUpdate update : routes.deriveUpdates(timeMs)) {
       latestChangeMs = timeMs;
       writer.writeUpdate(update);

@@ -36,6 +36,7 @@ public final class ShortestPathRoutes {
   private final Topology topology;
   private final AddressTrie trie;
   private final SwitchGraph graph;
+  private final DetachedHosts detachedHosts;
   private final List<Map<Prefix, IntArrayList>> tables;
   private final BitSet changedLinks = new BitSet();
   private final BitSet staleSwitches = new BitSet();
@@ -66,12 +67,13 @@ public final class ShortestPathRoutes {
               .formatted(topology.getSwitchCount(), trie.getBlockCount(), MAX_SWITCH_BLOCK_PAIRS));
     }
     graph = new SwitchGraph(topology);
+    detachedHosts = new DetachedHosts(topology, graph);
     tables = new ArrayList<>(Collections.nCopies(topology.getSwitchCount(), Map.of()));
     blockDistances = new byte[trie.getBlockCount()][0];
     staleSwitches.set(0, topology.getSwitchCount());
   }
 
-  /** Links start up. The state of a host link affects no route. */
+  /** Links start up. See {@link DetachedHosts} for the effect of a host link. */
   public void setLinkState(int link, boolean isUp) {
     downLinks.set(link, !isUp);
     updateLink(link);
@@ -85,23 +87,30 @@ public final class ShortestPathRoutes {
       return;
     }
     doubtfulLinks = (BitSet) links.clone();
-    if (links.isEmpty()) {
+    boolean affectsSwitchLinks = changed.nextSetBit(topology.getHostLinkCount()) >= 0;
+    if (links.nextSetBit(topology.getHostLinkCount()) < 0) {
       reducedRoutes = null;
     } else if (reducedRoutes == null) {
       reducedRoutes = new ShortestPathRoutes(topology);
       changed.or(downLinks);
     }
     changed.stream().forEach(this::updateLink);
-    staleSwitches.set(0, topology.getSwitchCount());
+    if (affectsSwitchLinks) {
+      staleSwitches.set(0, topology.getSwitchCount());
+    }
   }
 
   private void updateLink(int link) {
     boolean isDoubtful = doubtfulLinks.get(link);
+    if (topology.isHostLink(link)) {
+      detachedHosts.setLinkState(link, !isDoubtful && !downLinks.get(link), staleSwitches);
+      return;
+    }
     if (reducedRoutes != null) {
       reducedRoutes.setLinkState(link, !isDoubtful && !downLinks.get(link));
     }
     boolean isUp = isDoubtful || !downLinks.get(link);
-    if (!topology.isHostLink(link) && graph.isUp(link) != isUp) {
+    if (graph.isUp(link) != isUp) {
       graph.setLinkState(link, isUp);
       changedLinks.set(link);
       staleSwitches.set(topology.getSourceDevice(2 * link));
@@ -214,6 +223,7 @@ public final class ShortestPathRoutes {
   private void updateTable(int device, long timeMs, List<RouteUpdate> updates) {
     Map<Prefix, IntArrayList> previous = tables.get(device);
     Map<Prefix, IntArrayList> table = new TableBuilder(device).buildTable();
+    detachedHosts.addUnknownRoutes(device, table);
     Map<Prefix, IntArrayList> changes = new TreeMap<>(table);
     previous.forEach(
         (prefix, group) -> {
