@@ -13,7 +13,7 @@ import tools.jackson.core.JsonParser;
 /** Streams JSON lines that say when links go down and up, with watermarks as in the route feed. */
 public final class LinkEventReader implements Closeable {
   /** How much older than an earlier line a line may be. */
-  public static final long MAX_DISORDER_MS = TimedJsonLines.MAX_DISORDER_MS;
+  public static final long MAX_DISORDER_MS = LineTimes.MAX_DISORDER_MS;
 
   /**
    * A change of one link's state, or a watermark if {@code link} is {@link Topology#NONE}.
@@ -27,6 +27,7 @@ public final class LinkEventReader implements Closeable {
   }
 
   private final TimedJsonLines lines;
+  private final LineTimes times = new LineTimes();
   private final Topology topology;
   private long eventCount;
   private @Nullable String linkId;
@@ -43,7 +44,6 @@ public final class LinkEventReader implements Closeable {
    */
   public void tolerateLiveInput(Consumer<String> warnings) {
     unknownLinkWarnings = warnings;
-    lines.acceptAnyOrder();
   }
 
   /** Returns null at the end of the input. */
@@ -55,6 +55,7 @@ public final class LinkEventReader implements Closeable {
       if (!lines.readLine(this::readField)) {
         return null;
       }
+      validateOrder();
       event = createEvent();
     } while (event == null);
     return event;
@@ -63,6 +64,16 @@ public final class LinkEventReader implements Closeable {
   @Override
   public void close() throws IOException {
     lines.close();
+  }
+
+  private void validateOrder() {
+    try {
+      if (unknownLinkWarnings == null) {
+        var _ = times.recordLine(lines.getTimeMs(), lines.isWatermark());
+      }
+    } catch (IllegalArgumentException failure) {
+      throw lines.createError(String.valueOf(failure.getMessage()));
+    }
   }
 
   private void readField(String name, JsonParser parser) {
@@ -78,7 +89,7 @@ public final class LinkEventReader implements Closeable {
       if (linkId != null) {
         throw lines.createError("a watermark line must not have link");
       }
-      return new LinkEvent(lines.getStatedTimeMs(), Topology.NONE, /* isUp= */ false, eventCount++);
+      return new LinkEvent(lines.getTimeMs(), Topology.NONE, /* isUp= */ false, eventCount++);
     }
     if (linkId == null || state == null) {
       throw lines.createError((linkId == null ? "link" : "state") + " is missing");
@@ -98,6 +109,6 @@ public final class LinkEventReader implements Closeable {
           case "down" -> false;
           default -> throw lines.createError("state is \"" + state + "\"; expected up or down");
         };
-    return new LinkEvent(lines.getStatedTimeMs(), link, isUp, eventCount++);
+    return new LinkEvent(lines.getTimeMs(), link, isUp, eventCount++);
   }
 }

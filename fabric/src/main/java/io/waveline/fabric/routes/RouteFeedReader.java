@@ -1,9 +1,10 @@
 package io.waveline.fabric.routes;
 
-import static io.waveline.fabric.routes.TimedJsonLines.MAX_DISORDER_MS;
+import static io.waveline.fabric.routes.LineTimes.MAX_DISORDER_MS;
 
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.routes.RouteLineParser.Statement;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,31 +24,44 @@ import org.jspecify.annotations.Nullable;
 public final class RouteFeedReader implements Closeable {
   private static final int MAX_REQUEST_WATERMARK_COUNT = 100_000;
 
-  private final TimedJsonLines lines;
+  private final LineRun.Source source;
   private final RouteLineParser parser;
   private final @Nullable RouteValidator validator;
 
-  /** The updates of the last line, if it has been parsed but not consumed. */
-  private @Nullable List<RouteUpdate> pendingUpdates;
+  /** Has been parsed but not consumed. */
+  private @Nullable Statement pendingStatement;
 
   /** Updates that {@link #readThrough} read ahead and that belong to a later batch. */
   private final List<RouteUpdate> deferredUpdates = new ArrayList<>();
 
   private boolean isLastBatchTerminated;
+  private LongConsumer onAllocation = _ -> {};
 
+  /** Creates a reader that uses only the caller's thread, and does not read ahead. */
   public RouteFeedReader(String sourceName, InputStream input, @Nullable Topology topology) {
-    lines = new TimedJsonLines(sourceName, input);
+    this(sourceName, input, topology, /* isParallel= */ false);
+  }
+
+  private RouteFeedReader(
+      String sourceName, InputStream input, @Nullable Topology topology, boolean isParallel) {
+    source =
+        isParallel
+            ? new ParallelLineSource(sourceName, input)
+            : new SequentialLineSource(
+                new TimedJsonLines(sourceName, input), byteCount -> onAllocation.accept(byteCount));
     validator = topology == null ? null : new RouteValidator(topology);
-    parser = new RouteLineParser(lines, validator);
+    parser = new RouteLineParser(sourceName, source, validator);
   }
 
+  /** Returns a reader that reads ahead, on all cores. */
   public static RouteFeedReader open(Path file, @Nullable Topology topology) throws IOException {
-    return new RouteFeedReader(file.toString(), Files.newInputStream(file), topology);
+    return new RouteFeedReader(
+        file.toString(), Files.newInputStream(file), topology, /* isParallel= */ true);
   }
 
-  /** Returns a reader for a writer, whose input may be resumed inside a snapshot. */
+  /** Like {@link #open}, for a writer, whose input may be resumed inside a snapshot. */
   public static RouteFeedReader openResumable(String sourceName, InputStream input) {
-    RouteFeedReader reader = new RouteFeedReader(sourceName, input, null);
+    RouteFeedReader reader = new RouteFeedReader(sourceName, input, null, /* isParallel= */ true);
     reader.parser.allowPartialSnapshots();
     return reader;
   }
@@ -56,8 +69,8 @@ public final class RouteFeedReader implements Closeable {
   /** Reads the whole file and throws at its first invalid line. */
   public static void validate(Path file, @Nullable Topology topology) throws IOException {
     try (RouteFeedReader reader = open(file, topology)) {
-      while (reader.peekLine()) {
-        reader.pendingUpdates = null;
+      while (reader.peekStatement() != null) {
+        reader.pendingStatement = null;
       }
     }
   }
@@ -69,11 +82,11 @@ public final class RouteFeedReader implements Closeable {
   public @Nullable RouteBatch readBatch() throws IOException {
     RouteColumns columns = new RouteColumns();
     addDeferredUpdates(columns, Long.MAX_VALUE);
-    while (peekLine()) {
-      consumeLine(columns, Long.MAX_VALUE);
-      isLastBatchTerminated = lines.isWatermark();
+    for (Statement next = peekStatement(); next != null; next = peekStatement()) {
+      consumeStatement(next, columns, Long.MAX_VALUE);
+      isLastBatchTerminated = next.isWatermark();
       if (isLastBatchTerminated) {
-        return createBatch(columns, lines.getTimeMs());
+        return createBatch(columns, next.timeMs());
       }
     }
     return columns.size() == 0
@@ -83,18 +96,19 @@ public final class RouteFeedReader implements Closeable {
 
   /**
    * Reads the whole input of one request, which must end with a watermark line. {@code
-   * onAllocation} gets the bytes of heap that each line needs, and may throw.
+   * allocationListener} gets the bytes of heap that each line needs, and may throw.
    */
-  public RouteBatch readRequest(LongConsumer onAllocation) throws IOException {
+  public RouteBatch readRequest(LongConsumer allocationListener) throws IOException {
+    onAllocation = allocationListener;
     RouteColumns columns = new RouteColumns(onAllocation);
     parser.setAllocationListener(onAllocation);
     int watermarkCount = 0;
     long watermarkMs = 0;
-    while (peekLine()) {
-      consumeLine(columns, Long.MAX_VALUE);
-      isLastBatchTerminated = lines.isWatermark();
-      watermarkMs = lines.getTimeMs();
-      if (lines.isWatermark() && ++watermarkCount > MAX_REQUEST_WATERMARK_COUNT) {
+    for (Statement next = peekStatement(); next != null; next = peekStatement()) {
+      consumeStatement(next, columns, Long.MAX_VALUE);
+      isLastBatchTerminated = next.isWatermark();
+      watermarkMs = next.timeMs();
+      if (next.isWatermark() && ++watermarkCount > MAX_REQUEST_WATERMARK_COUNT) {
         throw new InvalidInputException(
             "the request body has more than " + MAX_REQUEST_WATERMARK_COUNT + " watermarks");
       }
@@ -123,8 +137,10 @@ public final class RouteFeedReader implements Closeable {
   public RouteBatch readThrough(long watermarkMs) throws IOException {
     RouteColumns columns = new RouteColumns();
     addDeferredUpdates(columns, watermarkMs);
-    while (peekLine() && lines.getTimeMs() - MAX_DISORDER_MS <= watermarkMs) {
-      consumeLine(columns, watermarkMs);
+    for (Statement next = peekStatement();
+        next != null && next.timeMs() - MAX_DISORDER_MS <= watermarkMs;
+        next = peekStatement()) {
+      consumeStatement(next, columns, watermarkMs);
     }
     return createBatch(columns, watermarkMs);
   }
@@ -137,7 +153,7 @@ public final class RouteFeedReader implements Closeable {
     RouteBatch batch = readThrough(watermarkMs);
     RouteUpdate nextUpdate =
         Stream.concat(
-                deferredUpdates.stream(), Stream.ofNullable(pendingUpdates).flatMap(List::stream))
+                deferredUpdates.stream(), Stream.ofNullable(pendingStatement).flatMap(next -> next.updates().stream()))
             .findFirst()
             .orElse(null);
     return batch.getUpdateCount() > 0 || nextUpdate == null
@@ -147,7 +163,7 @@ public final class RouteFeedReader implements Closeable {
 
   @Override
   public void close() throws IOException {
-    lines.close();
+    source.close();
   }
 
   private RouteBatch createBatch(RouteColumns columns, long watermarkMs) {
@@ -155,16 +171,12 @@ public final class RouteFeedReader implements Closeable {
     return validator == null ? batch : batch.expandRegions(validator::listSwitches);
   }
 
-  /** Reads up to the next watermark or updates, and returns false at the end of the input. */
-  private boolean peekLine() throws IOException {
-    while (pendingUpdates == null) {
-      List<RouteUpdate> updates = parser.readLine();
-      if (updates == null) {
-        return false;
-      }
-      pendingUpdates = updates.isEmpty() && !lines.isWatermark() ? null : updates;
+  /** Returns null at the end of the input. */
+  private @Nullable Statement peekStatement() throws IOException {
+    if (pendingStatement == null) {
+      pendingStatement = parser.readStatement();
     }
-    return true;
+    return pendingStatement;
   }
 
   private void addDeferredUpdates(RouteColumns columns, long throughMs) {
@@ -172,17 +184,17 @@ public final class RouteFeedReader implements Closeable {
     deferredUpdates.removeIf(update -> update.timeMs() <= throughMs);
   }
 
-  private void consumeLine(RouteColumns columns, long throughMs) {
-    List<RouteUpdate> updates = Objects.requireNonNull(pendingUpdates);
-    pendingUpdates = null;
-    if (lines.getTimeMs() > throughMs) {
+  private void consumeStatement(Statement statement, RouteColumns columns, long throughMs) {
+    List<RouteUpdate> updates = statement.updates();
+    pendingStatement = null;
+    if (statement.timeMs() > throughMs) {
       deferredUpdates.addAll(updates);
       return;
     }
     try {
       updates.forEach(columns::add);
     } catch (IllegalArgumentException failure) {
-      throw lines.createError(String.valueOf(failure.getMessage()));
+      throw parser.createError(String.valueOf(failure.getMessage()));
     }
   }
 }

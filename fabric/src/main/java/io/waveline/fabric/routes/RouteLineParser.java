@@ -1,71 +1,71 @@
 package io.waveline.fabric.routes;
 
-import io.waveline.common.IpAddress;
-import io.waveline.fabric.Prefix;
+import io.waveline.common.InvalidInputException;
+import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.routes.RouteUpdate.Kind;
 import io.waveline.fabric.routes.RouteValidator.Defect;
 import io.waveline.fabric.routes.RouteValidator.Mismatch;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /** Turns the lines of a route feed into validated updates of the default VRF. */
 final class RouteLineParser {
-  private static final int MAX_CACHED_PREFIX_COUNT = 1 << 18;
   private static final long HELD_LINE_BYTES = 256;
+  private static final int MAX_PREFIX_SET_COUNT = 100_000;
 
-  private static final String FABRIC_VRF = "default";
-  private static final Pattern LONG_IPV6_PREFIX =
-      Pattern.compile("([0:]+ffff:[^/]+)/(9[6-9]|1[01]\\d|12[0-8])", Pattern.CASE_INSENSITIVE);
+  /** The plain lines of a request are accounted when they become rows. */
+  private static final int MAX_UNACCOUNTED_LINE_COUNT = 4_096;
 
-  private final TimedJsonLines lines;
+  /** A watermark, or updates that all take effect at {@code timeMs}. */
+  record Statement(long timeMs, boolean isWatermark, List<RouteUpdate> updates) {}
+
+  private final String sourceName;
+  private final LineRun.Source source;
   private final @Nullable RouteValidator validator;
+  private final LineTimes times = new LineTimes();
   private final OpenSnapshots snapshots = new OpenSnapshots();
-  private final BiConsumer<String, JsonParser> fieldReader = this::readField;
-  private final Map<String, Prefix> prefixByText = new HashMap<>();
-  private final IntArrayList ifindexes = new IntArrayList();
+  private final Map<String, PrefixSet> prefixSets = new HashMap<>();
 
-  // The fields of the current line.
-  private @Nullable String deviceName;
-  private @Nullable Prefix prefix;
-  private @Nullable String region;
-  private @Nullable String snapshotBound;
-  private boolean isUnknown;
-  private boolean isOrderVerified;
-  private boolean hasNextHops;
-  private boolean areNextHopsUnknown;
-  private boolean isOtherVrf;
-  private boolean isMappedPrefix;
-  private @Nullable String fieldError;
-  private long statedTimeMs;
+  /** Consecutive routes outside of snapshots, which all have the times of {@link #plainLine}. */
+  private Map<String, DeviceLines> plainRoutes = new LinkedHashMap<>();
 
-  private @Nullable RouteUpdate previousUpdate;
+  private RouteLine plainLine = new RouteLine();
+  private long plainLineCount;
+  private long maxPlainLineCount = Long.MAX_VALUE;
 
+  /** The run that ended {@link #plainRoutes}. */
+  private @Nullable LineRun nextRun;
+
+  private long lineNumber = 1;
+
+  /** The time at which the latest line takes effect. */
+  private long timeMs;
+
+  private @Nullable RouteLine validatedLine;
   private boolean hasReadLine;
   private boolean hasReadRoute;
   private long otherVrfUpdateCount;
   private LongConsumer onAllocation = _ -> {};
   private long maxHeldLineCount;
 
-  RouteLineParser(TimedJsonLines lines, @Nullable RouteValidator validator) {
-    this.lines = lines;
+  RouteLineParser(String sourceName, LineRun.Source source, @Nullable RouteValidator validator) {
+    this.sourceName = sourceName;
+    this.source = source;
     this.validator = validator;
   }
 
   /** {@code listener} gets the bytes of heap that open snapshots need, and may throw. */
   void setAllocationListener(LongConsumer listener) {
     onAllocation = listener;
+    maxPlainLineCount = MAX_UNACCOUNTED_LINE_COUNT;
   }
 
   void allowPartialSnapshots() {
@@ -76,233 +76,234 @@ final class RouteLineParser {
     return otherVrfUpdateCount;
   }
 
-  /**
-   * Reads one line, and returns the updates that it completes, which all have its time. Returns
-   * null at the end of the input.
-   */
-  @Nullable List<RouteUpdate> readLine() throws IOException {
-    deviceName = null;
-    prefix = null;
-    region = null;
-    snapshotBound = null;
-    isUnknown = false;
-    isOrderVerified = false;
-    hasNextHops = false;
-    isOtherVrf = false;
-    isMappedPrefix = false;
-    fieldError = null;
-    statedTimeMs = Long.MAX_VALUE;
-    if (!lines.readLine(fieldReader)) {
-      validateEnd();
-      return null;
-    }
-    hasReadLine = true;
-    if ((isOtherVrf || isMappedPrefix) && !lines.isWatermark()) {
-      otherVrfUpdateCount += isOtherVrf ? 1 : 0;
-      return List.of();
-    }
-    if (fieldError != null) {
-      throw lines.createError(fieldError);
-    }
-    statedTimeMs = Math.min(statedTimeMs, lines.getStatedTimeMs());
-    try {
-      List<RouteUpdate> updates = createUpdates();
-      if (snapshots.getLineCount() > maxHeldLineCount) {
-        maxHeldLineCount++;
-        onAllocation.accept(
-            HELD_LINE_BYTES + 4L * ifindexes.size() + 2L * String.valueOf(deviceName).length());
+  InvalidInputException createError(String cause) {
+    return new InvalidInputException(sourceName, lineNumber, cause);
+  }
+
+  /** Returns null at the end of the input. No line after a watermark is read before it returns. */
+  @Nullable Statement readStatement() throws IOException {
+    while (true) {
+      LineRun run = nextRun == null ? source.readRun() : nextRun;
+      nextRun = null;
+      if (!plainRoutes.isEmpty() && (run == null || !continuesPlainRoutes(run.line()))) {
+        nextRun = run;
+        return drainPlainRoutes();
       }
-      return updates;
-    } catch (IllegalArgumentException failure) {
-      throw lines.createError(String.valueOf(failure.getMessage()));
+      if (run == null) {
+        validateEnd();
+        return null;
+      }
+      hasReadLine = true;
+      lineNumber = run.lineNumber();
+      List<RouteUpdate> updates;
+      try {
+        timeMs = times.recordLine(run.line().timeMs, run.line().isWatermark);
+        updates = interpretRun(run);
+      } catch (IllegalArgumentException failure) {
+        throw createError(String.valueOf(failure.getMessage()));
+      }
+      lineNumber += run.countLines() - 1;
+      accountHeldLines(run.line());
+      if (run.line().isWatermark || !updates.isEmpty()) {
+        return new Statement(timeMs, run.line().isWatermark, updates);
+      }
+    }
+  }
+
+  private boolean continuesPlainRoutes(RouteLine line) {
+    return !line.isWatermark
+        && line.nextHops != null
+        && line.timeMs == plainLine.timeMs
+        && line.statedTimeMs == plainLine.statedTimeMs
+        && plainLineCount < maxPlainLineCount;
+  }
+
+  private Statement drainPlainRoutes() {
+    List<RouteUpdate> updates = new ArrayList<>();
+    plainRoutes.forEach(
+        (name, routes) ->
+            routes.forEachRow(
+                (nextHops, prefixes) ->
+                    updates.add(
+                        new RouteUpdate(
+                            timeMs, name, prefixes, nextHops.ifindexes, plainLine.statedTimeMs))));
+    plainRoutes = new LinkedHashMap<>();
+    plainLineCount = 0;
+    return new Statement(timeMs, /* isWatermark= */ false, updates);
+  }
+
+  private void accountHeldLines(RouteLine line) {
+    long addedCount = snapshots.getLineCount() - maxHeldLineCount;
+    if (addedCount > 0) {
+      maxHeldLineCount += addedCount;
+      long memberCount = line.nextHops == null ? 0 : line.nextHops.ifindexes.length;
+      onAllocation.accept(
+          addedCount
+              * (HELD_LINE_BYTES + 4 * memberCount + 2L * String.valueOf(line.deviceName).length()));
     }
   }
 
   private void validateEnd() {
     Optional<String> openDevice = snapshots.findOpenDevice();
     if (openDevice.isPresent()) {
-      throw lines.createError(
+      throw createError(
           "the input ends inside the snapshot of '" + openDevice.get() + "', which has no effect");
     }
     if (validator != null
         && validator.requiresRoutes()
-        && (!hasReadLine || (previousUpdate == null && otherVrfUpdateCount > 0))) {
-      throw lines.createError(
+        && (!hasReadLine || (validatedLine == null && otherVrfUpdateCount > 0))) {
+      throw createError(
           (hasReadLine ? "all routes have a vrf other than \"default\"" : "the file is empty")
               + "; expected the routes of every switch");
     }
   }
 
-  /** Defers errors to the end of the line, because its vrf may follow. */
-  private void readField(String name, JsonParser parser) {
-    try {
-      parseField(name, parser);
-    } catch (IllegalArgumentException failure) {
-      fieldError = fieldError == null ? String.valueOf(failure.getMessage()) : fieldError;
-      while (parser.streamReadContext().getNestingDepth() > 1) {
-        parser.nextToken();
-      }
+  /** Returns the marks and snapshots that the run completes. */
+  private List<RouteUpdate> interpretRun(LineRun run) {
+    RouteLine line = run.line();
+    if ((line.isOtherVrf || line.isMappedPrefix) && !line.isWatermark) {
+      otherVrfUpdateCount += line.isOtherVrf ? run.countLines() : 0;
+      return List.of();
     }
-  }
-
-  private void parseField(String name, JsonParser parser) {
-    switch (name) {
-      case "device" -> deviceName = TimedJsonLines.readString(name, parser).strip();
-      case "prefix" -> {
-        if (prefixByText.size() == MAX_CACHED_PREFIX_COUNT) {
-          prefixByText.clear();
-        }
-        prefix =
-            prefixByText.computeIfAbsent(
-                TimedJsonLines.readString(name, parser).strip(), this::parsePrefix);
-      }
-      // A route or watermark line may have fields of these names, with any value.
-      case "region" -> region = parser.getString().strip();
-      case "unknown" -> isUnknown = parser.hasToken(JsonToken.VALUE_TRUE);
-      case "order_verified" -> isOrderVerified = parser.hasToken(JsonToken.VALUE_TRUE);
-      case "snapshot" -> snapshotBound = parser.getString();
-      case "next_hops" -> readNextHops(name, parser);
-      case "possible_next_hops" -> {
-        if (!hasNextHops) {
-          readNextHops(name, parser);
-        }
-      }
-      case "stated_time_ms" ->
-          statedTimeMs = TimedJsonLines.readInteger(name, parser, Long.MAX_VALUE);
-      case "vrf" -> {
-        String vrf = parser.getString().strip();
-        isOtherVrf = !vrf.isEmpty() && !vrf.equalsIgnoreCase(FABRIC_VRF);
-      }
-      default -> {}
+    if (line.fieldError != null) {
+      throw new IllegalArgumentException(line.fieldError);
     }
-  }
-
-  /** Returns null for an IPv6 prefix of IPv4-mapped addresses, which no packet has. */
-  private @Nullable Prefix parsePrefix(String text) {
-    Matcher matcher = LONG_IPV6_PREFIX.matcher(text);
-    isMappedPrefix = matcher.matches() && IpAddress.parse(matcher.group(1)).isIpv4();
-    return isMappedPrefix ? null : Prefix.parse(text);
-  }
-
-  private void readNextHops(String name, JsonParser parser) {
-    if (!parser.isExpectedStartArrayToken()) {
-      throw TimedJsonLines.createValueError(name, parser, "an array of ifindexes");
-    }
-    hasNextHops = true;
-    areNextHopsUnknown = !name.equals("next_hops");
-    ifindexes.clear();
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
-      if (ifindexes.size() == RouteUpdate.MAX_NEXT_HOPS) {
-        throw new IllegalArgumentException(
-            name + " has more than " + RouteUpdate.MAX_NEXT_HOPS + " members");
-      }
-      ifindexes.add((int) TimedJsonLines.readInteger("a next hop", parser, 0xffff_ffffL));
-    }
-  }
-
-  private List<RouteUpdate> createUpdates() {
-    boolean hasRouteField = prefix != null || hasNextHops;
-    if (lines.isWatermark()) {
+    boolean hasRouteField = line.prefix != null || line.nextHops != null;
+    if (line.isWatermark) {
       if (hasRouteField) {
         throw new IllegalArgumentException("a watermark line must not have prefix or next_hops");
       }
       return List.of();
     }
-    if (!hasRouteField && isUnknown) {
-      return List.of(createUnknownMark());
+    if (!hasRouteField && line.isUnknown) {
+      return List.of(createUnknownMark(line));
     }
-    if (!hasRouteField && snapshotBound != null) {
-      return applySnapshotBound(snapshotBound);
+    if (!hasRouteField && line.snapshotBound != null) {
+      return applySnapshotBound(line, line.snapshotBound);
     }
-    RouteUpdate route = createRoute();
-    if (route != null && areNextHopsUnknown) {
-      route =
-          new RouteUpdate(
-              route.timeMs(),
-              route.deviceName(),
-              route.prefix(),
-              new NextHops(route.nextHops()).toUnknown().ifindexes,
-              route.statedTimeMs());
+    if (line.prefix == null && line.setFieldError != null) {
+      throw new IllegalArgumentException(line.setFieldError);
     }
-    return route == null || snapshots.addRoute(route) ? List.of() : List.of(route);
+    if (!hasRouteField && line.deviceName == null && line.prefixSetName != null) {
+      definePrefixSet(line.prefixSetName, line.prefixes);
+    } else {
+      addRoutes(run);
+    }
+    return List.of();
   }
 
-  private RouteUpdate createUnknownMark() {
-    if (deviceName != null) {
-      snapshots.abortSnapshot(deviceName);
-      return createMark(Kind.UNKNOWN, deviceName);
+  private void definePrefixSet(String name, @Nullable PrefixSet prefixes) {
+    if (prefixes == null) {
+      throw new IllegalArgumentException("device or prefixes is missing");
     }
-    if (region == null) {
+    onAllocation.accept(HELD_LINE_BYTES + 2L * name.length());
+    prefixSets.put(name, prefixes);
+    if (prefixSets.size() > MAX_PREFIX_SET_COUNT) {
+      throw new IllegalArgumentException(
+          "more than " + MAX_PREFIX_SET_COUNT + " names of prefix sets; define a name anew instead");
+    }
+  }
+
+  private RouteUpdate createUnknownMark(RouteLine line) {
+    if (line.deviceName != null) {
+      snapshots.abortSnapshot(line.deviceName);
+      return createMark(line, Kind.UNKNOWN, line.deviceName);
+    }
+    if (line.region == null) {
       throw new IllegalArgumentException("device or region is missing");
     }
-    snapshots.recordUnknownRegion(region);
-    return createMark(Kind.UNKNOWN_REGION, region);
+    snapshots.recordUnknownRegion(line.region);
+    return createMark(line, Kind.UNKNOWN_REGION, line.region);
   }
 
-  private List<RouteUpdate> applySnapshotBound(String bound) {
-    if (deviceName == null) {
+  private List<RouteUpdate> applySnapshotBound(RouteLine line, String bound) {
+    if (line.deviceName == null) {
       throw new IllegalArgumentException("device is missing");
     }
-    RouteUpdate mark = createMark(Kind.SNAPSHOT, deviceName);
+    RouteUpdate mark = createMark(line, Kind.SNAPSHOT, line.deviceName);
     if (bound.equals("end")) {
       return snapshots.endSnapshot(mark);
     }
     if (!bound.equals("begin")) {
       throw new IllegalArgumentException("snapshot is \"" + bound + "\"; expected begin or end");
     }
-    snapshots.beginSnapshot(deviceName, isOrderVerified);
+    snapshots.beginSnapshot(line.deviceName, line.isOrderVerified);
     return List.of();
   }
 
-  private RouteUpdate createMark(Kind kind, String name) {
-    RouteUpdate mark = RouteUpdate.createMark(kind, statedTimeMs, name);
+  private RouteUpdate createMark(RouteLine line, Kind kind, String name) {
+    RouteUpdate mark = RouteUpdate.createMark(kind, line.statedTimeMs, name);
     Optional<Mismatch> mismatch = findMismatch(mark);
     if (mismatch.isPresent()) {
       throw new IllegalArgumentException(mismatch.get().message());
     }
-    return mark.withTimeMs(lines.getTimeMs());
+    return mark.withTimeMs(timeMs);
   }
 
   private Optional<Mismatch> findMismatch(RouteUpdate update) {
     return validator == null ? Optional.empty() : validator.findMismatch(update);
   }
 
-  /** Returns null for a line that is skipped. */
-  private @Nullable RouteUpdate createRoute() {
-    if (deviceName == null || prefix == null || !hasNextHops) {
+  private void addRoutes(LineRun run) {
+    RouteLine line = run.line();
+    String name = line.deviceName;
+    NextHops nextHops = line.nextHops;
+    boolean hasPrefix = line.prefix != null || line.prefixSetName != null || line.prefixes != null;
+    if (name == null || !hasPrefix || nextHops == null) {
       throw new IllegalArgumentException(
-          (deviceName == null ? "device" : prefix == null ? "prefix" : "next_hops")
-              + " is missing");
+          (name == null ? "device" : hasPrefix ? "next_hops" : "prefix") + " is missing");
     }
+    PrefixSet prefixes = line.prefix == null ? resolvePrefixes(line) : PrefixSet.of(line.prefix);
+    if (prefixes.isEmpty() || !validateRoute(line, name, prefixes, nextHops)) {
+      return;
+    }
+    DeviceLines routes = snapshots.reserveLines(name, run.countLines());
+    if (routes == null) {
+      routes = plainRoutes.computeIfAbsent(name, _ -> new DeviceLines());
+      plainLine = line;
+      plainLineCount += run.countLines();
+    }
+    NextHops members = line.areNextHopsUnknown ? nextHops.toUnknown() : nextHops;
+    if (line.prefix == null) {
+      routes.addSet(prefixes, members);
+    } else {
+      routes.addRun(run, members);
+    }
+  }
+
+  private PrefixSet resolvePrefixes(RouteLine line) {
+    PrefixSet named =
+        line.prefixSetName == null ? PrefixSet.EMPTY : prefixSets.get(line.prefixSetName);
+    if (named == null) {
+      throw new IllegalArgumentException(
+          "no earlier line defines the prefix_set '" + line.prefixSetName + "'");
+    }
+    return named
+        .unite(Objects.requireNonNullElse(line.prefixes, PrefixSet.EMPTY))
+        .subtract(line.excludedPrefixes);
+  }
+
+  /** Returns false for a line that is skipped. */
+  private boolean validateRoute(
+      RouteLine line, String name, PrefixSet prefixes, NextHops nextHops) {
     // Full tables repeat one device and one group for many lines, which are then checked once.
-    RouteUpdate previous = previousUpdate;
-    if (previous != null
-        && previous.deviceName().equals(deviceName)
-        && Arrays.equals(
-            previous.nextHops(),
-            0,
-            previous.nextHops().length,
-            ifindexes.elements(),
-            0,
-            ifindexes.size())) {
-      return new RouteUpdate(
-          lines.getTimeMs(), previous.deviceName(), prefix, previous.nextHops(), statedTimeMs);
+    if (validatedLine != null
+        && name.equals(validatedLine.deviceName)
+        && nextHops.equals(validatedLine.nextHops)) {
+      return true;
     }
-    RouteUpdate update =
-        new RouteUpdate(
-            lines.getTimeMs(), deviceName, prefix, ifindexes.toIntArray(), statedTimeMs);
-    Optional<Mismatch> mismatch = findMismatch(update);
+    boolean isWithdrawal = nextHops.ifindexes.length == 0;
+    Optional<Mismatch> mismatch =
+        findMismatch(new RouteUpdate(timeMs, name, prefixes, nextHops.ifindexes, timeMs));
     if (mismatch.isPresent()) {
       // A feed may begin by withdrawing the routes of devices that an earlier topology had.
-      if (mismatch.get().defect() == Defect.UNKNOWN_DEVICE
-          && ifindexes.isEmpty()
-          && !hasReadRoute) {
-        return null;
+      if (mismatch.get().defect() == Defect.UNKNOWN_DEVICE && isWithdrawal && !hasReadRoute) {
+        return false;
       }
       throw new IllegalArgumentException(mismatch.get().message());
     }
-    hasReadRoute |= !ifindexes.isEmpty();
-    previousUpdate = update;
-    return update;
+    hasReadRoute |= !isWithdrawal;
+    validatedLine = line;
+    return true;
   }
 }

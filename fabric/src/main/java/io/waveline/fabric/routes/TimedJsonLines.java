@@ -19,13 +19,10 @@ import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * The framing of the route feed and the link event feed: JSON objects in order of time_ms, some of
+ * The framing of the route feed and the link event feed: JSON objects with a time_ms, some of
  * which are watermarks. Reading a line never blocks on the next one.
  */
 final class TimedJsonLines implements Closeable {
-  /** A collector merges the changes of many switches, which reach it with different delays. */
-  static final long MAX_DISORDER_MS = 10_000;
-
   /** The year 9999. A larger value is a time in microseconds or nanoseconds. */
   private static final long MAX_TIME_MS = 253_402_300_799_999L;
 
@@ -45,20 +42,21 @@ final class TimedJsonLines implements Closeable {
   private final String sourceName;
   private final InputStream input;
   private @Nullable JsonParser parser;
-  private int lineNumber = 1;
-  private long statedTimeMs = Long.MIN_VALUE;
-  private long latestTimeMs = Long.MIN_VALUE;
-  private long watermarkMs = Long.MIN_VALUE;
+  private final long precedingLineCount;
+  private long lineNumber;
+  private long timeMs;
   private boolean isWatermark;
-  private boolean isOrderRequired = true;
 
   TimedJsonLines(String sourceName, InputStream input) {
-    this.sourceName = sourceName;
-    this.input = input;
+    this(sourceName, input, 0);
   }
 
-  void acceptAnyOrder() {
-    isOrderRequired = false;
+  /** {@code input} begins after {@code precedingLineCount} lines of its source. */
+  TimedJsonLines(String sourceName, InputStream input, long precedingLineCount) {
+    this.sourceName = sourceName;
+    this.input = input;
+    this.precedingLineCount = precedingLineCount;
+    lineNumber = precedingLineCount + 1;
   }
 
   /**
@@ -77,7 +75,7 @@ final class TimedJsonLines implements Closeable {
         return false;
       }
       isInsideObject = true;
-      lineNumber = parser.currentTokenLocation().getLineNr();
+      lineNumber = precedingLineCount + parser.currentTokenLocation().getLineNr();
       if (token != JsonToken.START_OBJECT) {
         throw createError("expected one JSON object per line, found '" + parser.getString() + "'");
       }
@@ -90,7 +88,7 @@ final class TimedJsonLines implements Closeable {
       throw failure.getCause();
     } catch (JacksonException failure) {
       if (!isInsideObject && failure.getLocation() != null) {
-        lineNumber = failure.getLocation().getLineNr();
+        lineNumber = precedingLineCount + failure.getLocation().getLineNr();
       }
       throw createError(
           "invalid JSON: "
@@ -106,17 +104,13 @@ final class TimedJsonLines implements Closeable {
     return isWatermark;
   }
 
-  /**
-   * Returns the time of the last line. A change that an earlier watermark covers takes effect 1 ms
-   * after it, because the watermark may already have been acted on.
-   */
+  /** Returns the time_ms of the last line. */
   long getTimeMs() {
-    return Math.max(statedTimeMs, isWatermark ? watermarkMs : watermarkMs + 1);
+    return timeMs;
   }
 
-  /** Returns the time_ms of the last line as it was written. */
-  long getStatedTimeMs() {
-    return statedTimeMs;
+  long getLineNumber() {
+    return lineNumber;
   }
 
   InvalidInputException createError(String cause) {
@@ -151,7 +145,7 @@ final class TimedJsonLines implements Closeable {
   }
 
   private void readFields(JsonParser json, BiConsumer<String, JsonParser> fieldReader) {
-    long timeMs = -1;
+    timeMs = -1;
     isWatermark = false;
     for (String name = json.nextName(); name != null; name = json.nextName()) {
       JsonToken value = json.nextToken();
@@ -175,17 +169,6 @@ final class TimedJsonLines implements Closeable {
     }
     if (UnixTimes.isInSeconds(timeMs)) {
       throw createError("time_ms " + timeMs + " is in seconds; expected Unix milliseconds");
-    }
-    long previousTimeMs = isWatermark ? watermarkMs : latestTimeMs;
-    if (timeMs + MAX_DISORDER_MS < previousTimeMs && isOrderRequired) {
-      throw createError(
-          "time_ms %d is before an earlier line's %d; lines must be in time order, within %d ms"
-              .formatted(timeMs, previousTimeMs, MAX_DISORDER_MS));
-    }
-    statedTimeMs = timeMs;
-    latestTimeMs = Math.max(latestTimeMs, timeMs);
-    if (isWatermark) {
-      watermarkMs = Math.max(watermarkMs, timeMs);
     }
   }
 }
