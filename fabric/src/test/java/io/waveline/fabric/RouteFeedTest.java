@@ -14,6 +14,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +41,8 @@ final class RouteFeedTest {
     RouteBatch batch =
         new RouteFeedReader("feed", new ByteArrayInputStream(output.toByteArray()), null)
             .readBatch();
-    assertThat(RouteBatch.decode(batch.encode()).getUpdates()).isEqualTo(fabric.updates);
+    assertThat(findLastUpdates(RouteBatch.decode(batch.encode())))
+        .isEqualTo(findLastUpdates(RouteBatch.of(fabric.updates, 77)));
     assertThat(RouteBatch.decode(batch.encode()).getWatermarkMs()).isEqualTo(77);
   }
 
@@ -193,6 +197,15 @@ final class RouteFeedTest {
         .hasMessageContaining("routes.jsonl:1: the file is empty");
     assertThatThrownBy(() -> openFeed("").readThrough(0)).hasMessageContaining("is empty");
     assertThatThrownBy(() -> openFeed("").readBatch()).hasMessageContaining("is empty");
+  }
+
+  /** The reader groups the lines of one time by device and next hops. */
+  private static Map<List<Object>, RouteUpdate> findLastUpdates(RouteBatch batch) {
+    Map<List<Object>, RouteUpdate> updates = new HashMap<>();
+    for (RouteUpdate update : batch.expandPrefixes().getUpdates()) {
+      updates.put(List.of(update.timeMs(), update.deviceName(), update.prefix()), update);
+    }
+    return updates;
   }
 
   private static RouteFeedReader openFeed(String text) {

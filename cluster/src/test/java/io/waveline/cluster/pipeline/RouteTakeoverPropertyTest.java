@@ -61,6 +61,7 @@ final class RouteTakeoverPropertyTest {
   private PipelineCluster cluster;
   private long nowMs;
   private int machineCount;
+  private long maxPartWeight = RouteFeedOptions.DEFAULT.maxPartWeight();
 
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("routeFeedSeeds", 24));
@@ -79,6 +80,14 @@ final class RouteTakeoverPropertyTest {
   @ValueSource(ints = {73, 177})
   void knownRoutesAreTrueAfterResumedStandbysAndRestores(int seed) throws IOException {
     checkEvents(seed, /* resumesAnyInput= */ true);
+  }
+
+  /** Each device of a request is in a part of its own. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void knownRoutesAreTrueWhenRequestsGoInParts(int seed) throws IOException {
+    maxPartWeight = 1;
+    checkEvents(seed, /* resumesAnyInput= */ seed % 3 > 0);
   }
 
   private void checkEvents(int seed, boolean resumesAnyInput) throws IOException {
@@ -415,7 +424,7 @@ final class RouteTakeoverPropertyTest {
 
     Sender createSender(String senderHost, RouteFeedOptions.Timing timing) {
       Sender created = cluster.startSender(senderHost, 0, 0).sender;
-      created.setRouteOptions(new RouteFeedOptions(List.of(feed), timing, hasPlainTables));
+      created.setRouteOptions(new RouteFeedOptions(List.of(feed), timing, hasPlainTables).withLimits(maxPartWeight, Long.MAX_VALUE));
       return created;
     }
   }

@@ -82,7 +82,7 @@ public final class DerivedRouteFeed {
         if (update.kind() == RouteUpdate.Kind.ROUTE) {
           replacedPrefixes
               .computeIfAbsent(update.deviceName(), _ -> new LinkedHashSet<>())
-              .add(update.prefix());
+              .addAll(update.prefixes().toList());
         }
       }
     }

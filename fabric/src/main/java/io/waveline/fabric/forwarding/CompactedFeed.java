@@ -1,7 +1,9 @@
 package io.waveline.fabric.forwarding;
 
 import io.waveline.fabric.forwarding.FullTableMarker.MarkedBatch;
+import io.waveline.fabric.routes.BatchSplitter;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteMemoryLimit;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.fabric.routes.RouteUpdate.Kind;
@@ -38,6 +40,7 @@ public final class CompactedFeed {
   private static final long NOT_STARTED = Long.MAX_VALUE;
 
   private final @Nullable FullTableMarker tableMarker;
+  private final RouteMemoryLimit memoryLimit;
   private final StatedRoutes tables = new StatedRoutes((_, _) -> {});
   private final Deque<RouteBatch> recentBatches = new ArrayDeque<>();
 
@@ -89,6 +92,12 @@ public final class CompactedFeed {
    * replace at most the routes that a reset has made unknown, and are otherwise changes.
    */
   public CompactedFeed(boolean replacesTables) {
+    this(replacesTables, Runtime.getRuntime().maxMemory() / 2);
+  }
+
+  /** {@link #addBatch} refuses an input whose routes need over {@code maxHeapBytes}. */
+  public CompactedFeed(boolean replacesTables, long maxHeapBytes) {
+    memoryLimit = new RouteMemoryLimit("the routes of this feed", maxHeapBytes);
     tableMarker = replacesTables ? new FullTableMarker() : null;
   }
 
@@ -108,6 +117,10 @@ public final class CompactedFeed {
     if (batch.getUpdateCount() > 0) {
       recentBatches.add(batch);
       recentUpdateCount += batch.getUpdateCount();
+      memoryLimit.recordGrowth(
+          batch.getColumns().estimateHeapBytes()
+              + RouteMemoryLimit.MAX_ROUTE_BYTES * BatchSplitter.computeWeight(batch),
+          this::estimateHeapBytes);
     }
     if (awaitedWatermarkMs != NOT_BEHIND && watermarkMs > awaitedWatermarkMs) {
       if (hasStoodBy || !deviceMarkTimesMs.isEmpty() || !regionMarkTimesMs.isEmpty()) {
@@ -252,6 +265,13 @@ public final class CompactedFeed {
           .keySet()
           .forEach(name -> RouteUpdate.createAwaitMarks(fromMs, name).forEach(output));
     }
+  }
+
+  private long estimateHeapBytes() {
+    HeapEstimate estimate = new HeapEstimate();
+    tables.addTo(estimate);
+    recentBatches.forEach(batch -> estimate.addColumns(batch.getColumns()));
+    return estimate.getByteCount();
   }
 
   private boolean beginsAfter(long committedMs) {

@@ -36,6 +36,7 @@ public final class RouteFeedReader implements Closeable {
 
   private boolean isLastBatchTerminated;
   private LongConsumer onAllocation = _ -> {};
+  private RouteColumns latestColumns = new RouteColumns();
 
   /** Creates a reader that uses only the caller's thread, and does not read ahead. */
   public RouteFeedReader(String sourceName, InputStream input, @Nullable Topology topology) {
@@ -51,6 +52,7 @@ public final class RouteFeedReader implements Closeable {
                 new TimedJsonLines(sourceName, input), byteCount -> onAllocation.accept(byteCount));
     validator = topology == null ? null : new RouteValidator(topology);
     parser = new RouteLineParser(sourceName, source, validator);
+    limitMemory(Runtime.getRuntime().maxMemory() / 4);
   }
 
   /** Returns a reader that reads ahead, on all cores. */
@@ -64,6 +66,13 @@ public final class RouteFeedReader implements Closeable {
     RouteFeedReader reader = new RouteFeedReader(sourceName, input, null, /* isParallel= */ true);
     reader.parser.allowPartialSnapshots();
     return reader;
+  }
+
+  /** Sets the memory above which the prefixes of one batch, and of open snapshots, are refused. */
+  void limitMemory(long limitBytes) {
+    RouteMemoryLimit limit =
+        new RouteMemoryLimit("the routes since the last watermark", limitBytes);
+    parser.setGrowthListener(byteCount -> limit.recordGrowth(byteCount, this::measureSetBytes));
   }
 
   /** Reads the whole file and throws at its first invalid line. */
@@ -81,6 +90,7 @@ public final class RouteFeedReader implements Closeable {
    */
   public @Nullable RouteBatch readBatch() throws IOException {
     RouteColumns columns = new RouteColumns();
+    latestColumns = columns;
     addDeferredUpdates(columns, Long.MAX_VALUE);
     for (Statement next = peekStatement(); next != null; next = peekStatement()) {
       consumeStatement(next, columns, Long.MAX_VALUE);
@@ -102,6 +112,7 @@ public final class RouteFeedReader implements Closeable {
     onAllocation = allocationListener;
     RouteColumns columns = new RouteColumns(onAllocation);
     parser.setAllocationListener(onAllocation);
+    parser.setGrowthListener(_ -> {});
     int watermarkCount = 0;
     long watermarkMs = 0;
     for (Statement next = peekStatement(); next != null; next = peekStatement()) {
@@ -136,6 +147,7 @@ public final class RouteFeedReader implements Closeable {
    */
   public RouteBatch readThrough(long watermarkMs) throws IOException {
     RouteColumns columns = new RouteColumns();
+    latestColumns = columns;
     addDeferredUpdates(columns, watermarkMs);
     for (Statement next = peekStatement();
         next != null && next.timeMs() - MAX_DISORDER_MS <= watermarkMs;
@@ -164,6 +176,14 @@ public final class RouteFeedReader implements Closeable {
   @Override
   public void close() throws IOException {
     source.close();
+  }
+
+  private long measureSetBytes() {
+    PrefixNodeCounter nodes = new PrefixNodeCounter();
+    parser.addHeldSets(nodes);
+    latestColumns.prefixes.getDictionary().forEach(nodes::addSet);
+    deferredUpdates.forEach(update -> nodes.addSet(update.prefixes()));
+    return nodes.estimateHeapBytes();
   }
 
   private RouteBatch createBatch(RouteColumns columns, long watermarkMs) {

@@ -14,12 +14,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the lines of a route feed into validated updates of the default VRF. */
 final class RouteLineParser {
   private static final long HELD_LINE_BYTES = 256;
   private static final int MAX_PREFIX_SET_COUNT = 100_000;
+  private static final int TYPICAL_SET_DEPTH = 16;
 
   /** The plain lines of a request are accounted when they become rows. */
   private static final int MAX_UNACCOUNTED_LINE_COUNT = 4_096;
@@ -55,6 +57,7 @@ final class RouteLineParser {
   private long otherVrfUpdateCount;
   private LongConsumer onAllocation = _ -> {};
   private long maxHeldLineCount;
+  private LongConsumer onGrowth = _ -> {};
 
   RouteLineParser(String sourceName, LineRun.Source source, @Nullable RouteValidator validator) {
     this.sourceName = sourceName;
@@ -66,6 +69,18 @@ final class RouteLineParser {
   void setAllocationListener(LongConsumer listener) {
     onAllocation = listener;
     maxPlainLineCount = MAX_UNACCOUNTED_LINE_COUNT;
+  }
+
+  /** {@code listener} gets a bound for what each run adds to the prefix sets, and may throw. */
+  void setGrowthListener(LongConsumer listener) {
+    onGrowth = listener;
+  }
+
+  /** Adds the named sets, and those of the routes that are held back. */
+  void addHeldSets(PrefixNodeCounter nodes) {
+    prefixSets.values().forEach(nodes::addSet);
+    Stream.concat(snapshots.listRoutes(), plainRoutes.values().stream())
+        .forEach(routes -> routes.forEachRow((_, prefixes) -> nodes.addSet(prefixes)));
   }
 
   void allowPartialSnapshots() {
@@ -104,6 +119,7 @@ final class RouteLineParser {
       }
       lineNumber += run.countLines() - 1;
       accountHeldLines(run.line());
+      onGrowth.accept(estimateGrowthBytes(run));
       if (run.line().isWatermark || !updates.isEmpty()) {
         return new Statement(timeMs, run.line().isWatermark, updates);
       }
@@ -141,6 +157,14 @@ final class RouteLineParser {
           addedCount
               * (HELD_LINE_BYTES + 4 * memberCount + 2L * String.valueOf(line.deviceName).length()));
     }
+  }
+
+  /** Each listed prefix may add a whole path to a set that is otherwise shared. */
+  private static long estimateGrowthBytes(LineRun run) {
+    RouteLine line = run.line();
+    long listedCount =
+        line.excludedPrefixes.size() + (line.prefixes == null ? 0L : line.prefixes.size());
+    return RouteMemoryLimit.MAX_ROUTE_BYTES * (run.countLines() + TYPICAL_SET_DEPTH * listedCount);
   }
 
   private void validateEnd() {

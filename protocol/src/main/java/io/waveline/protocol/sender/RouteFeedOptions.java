@@ -1,5 +1,6 @@
 package io.waveline.protocol.sender;
 
+import io.waveline.fabric.routes.BatchSplitter;
 import java.util.List;
 
 /**
@@ -8,9 +9,19 @@ import java.util.List;
  * @param regions the regions for which the watermarks hold; empty for the whole fabric
  * @param replacesTables whether the first routes of each device count as a snapshot
  * @param isDataset whether the input is a dataset, which begins with whole tables by definition
+ * @param maxPartWeight the weight, as {@link BatchSplitter} counts it, at which a request is divided
+ * @param maxHeapBytes the limit for the sender's copy of the routes
  */
 public record RouteFeedOptions(
-    List<String> regions, Timing timing, boolean replacesTables, boolean isDataset) {
+    List<String> regions,
+    Timing timing,
+    boolean replacesTables,
+    boolean isDataset,
+    long maxPartWeight,
+    long maxHeapBytes) {
+  /** The aggregated tables of 26,000 switches fit into one part. */
+  private static final long DEFAULT_PART_WEIGHT = 250_000;
+
   public static final RouteFeedOptions DEFAULT = new RouteFeedOptions(List.of(), Timing.LIVE);
 
   public RouteFeedOptions(List<String> regions, Timing timing) {
@@ -19,6 +30,22 @@ public record RouteFeedOptions(
 
   public RouteFeedOptions(List<String> regions, Timing timing, boolean replacesTables) {
     this(regions, timing, replacesTables, /* isDataset= */ false);
+  }
+
+  private RouteFeedOptions(
+      List<String> regions, Timing timing, boolean replacesTables, boolean isDataset) {
+    this(
+        regions,
+        timing,
+        replacesTables,
+        isDataset,
+        DEFAULT_PART_WEIGHT,
+        Runtime.getRuntime().maxMemory() / 2);
+  }
+
+  public RouteFeedOptions withLimits(long newPartWeight, long newHeapBytes) {
+    return new RouteFeedOptions(
+        regions, timing, replacesTables, isDataset, newPartWeight, newHeapBytes);
   }
 
   static RouteFeedOptions createForDataset(Timing timing) {

@@ -88,7 +88,7 @@ public final class RouteFeedUploader implements SenderListener {
   @Override
   public void onRoutesRefused(String reason) {
     result.completeExceptionally(
-        new InvalidInputException("the cluster refused the routes: " + reason));
+        new InvalidInputException("the routes were refused: " + reason));
   }
 
   @Override

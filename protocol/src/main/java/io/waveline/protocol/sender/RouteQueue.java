@@ -1,5 +1,7 @@
 package io.waveline.protocol.sender;
 
+import io.waveline.common.InvalidInputException;
+import io.waveline.fabric.routes.BatchSplitter;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.WriterStamp;
 import io.waveline.protocol.Frame;
@@ -13,13 +15,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends route batches in order, one request at a time, joining those that queue up meanwhile. */
+/**
+ * Sends route batches in order, one request at a time. It joins those that queue up meanwhile, and
+ * divides large ones.
+ */
 final class RouteQueue {
-  private static final int MAX_JOINED_UPDATE_COUNT = 50_000;
+  private static final int MAX_JOINED_WEIGHT = 50_000;
   private static final int MAX_QUEUED_WEIGHT = 200_000;
   private static final long MAX_CONTENT_BYTES = Connection.MAX_FRAME_BYTES - 64;
   private static final int BASE_TIMEOUT_TICKS = 12;
@@ -37,11 +43,21 @@ final class RouteQueue {
   private static final long SCHEDULE_STEP_MS = 1_000;
   private static final Logger LOGGER = LoggerFactory.getLogger(RouteQueue.class);
 
+  /** The refusal of an analyzer whose release has no rows with several prefixes. */
+  private static final String UNSUPPORTED_SETS_REASON = "unsupported route batch format version 4";
+
+  private record QueuedBatch(RouteBatch batch, long weight) {}
+
   private final EventLoop loop;
   private final Backlog backlog;
   private final SessionPool sessions;
   private final Consumer<String> onRefused;
-  private final Deque<RouteBatch> batches = new ArrayDeque<>();
+  private final Deque<QueuedBatch> batches = new ArrayDeque<>();
+
+  /** The part that {@link #request} has, and those that follow it. */
+  private final Deque<RouteBatch> parts = new ArrayDeque<>();
+
+  private boolean expandsPrefixes;
   private final Set<Endpoint> refusingNodes = new HashSet<>();
   private RouteFeedOptions options = RouteFeedOptions.DEFAULT;
   private boolean hasLoggedSchedule;
@@ -69,8 +85,7 @@ final class RouteQueue {
   }
 
   void add(RouteBatch batch) {
-    batches.add(batch);
-    queuedWeight += 1 + batch.getUpdateCount();
+    batches.add(weighBatch(batch));
     encodeNextRequest();
   }
 
@@ -132,8 +147,14 @@ final class RouteQueue {
   }
 
   void recordAcknowledgement() {
-    getWriter().recordAcknowledgement();
-    finishRequest();
+    parts.poll();
+    if (parts.isEmpty()) {
+      getWriter().recordAcknowledgement();
+      finishRequest();
+    } else {
+      clearRequest();
+      encodeFirstPart(getWriter().createPartStamp());
+    }
   }
 
   void recordStandby(Frame.Standby standby) {
@@ -156,16 +177,42 @@ final class RouteQueue {
             || (writer.hasUncommittedInput() && idleTickCount >= POLL_TICKS));
   }
 
-  private void finishRequest() {
-    idleTickCount = 0;
+  private QueuedBatch weighBatch(RouteBatch batch) {
+    QueuedBatch queued = new QueuedBatch(batch, 1 + BatchSplitter.computeWeight(batch));
+    queuedWeight += queued.weight();
+    return queued;
+  }
+
+  private RouteBatch removeFirstBatch() {
+    QueuedBatch queued = batches.removeFirst();
+    queuedWeight -= queued.weight();
+    return queued.batch();
+  }
+
+  private void clearRequest() {
     refusingNodes.clear();
     request = null;
     target = null;
+  }
+
+  private void finishRequest() {
+    idleTickCount = 0;
+    clearRequest();
+    parts.clear();
+    expandsPrefixes = false;
     busy = false;
     encodeNextRequest();
   }
 
   void recordRefusal(NodeSession session, String reason) {
+    WriterStamp stamp = request == null ? null : request.stamp();
+    if (stamp != null && !expandsPrefixes && reason.contains(UNSUPPORTED_SETS_REASON)) {
+      expandsPrefixes = true;
+      clearRequest();
+      List<RouteBatch> remainingParts = List.copyOf(parts);
+      divideRequest(() -> remainingParts, stamp);
+      return;
+    }
     refusingNodes.add(session.getEndpoint());
     if (refusingNodes.size()
         >= Math.min(MAX_REFUSAL_COUNT, sessions.getSessions().size() / 2 + 1)) {
@@ -198,26 +245,59 @@ final class RouteQueue {
       encodeRequest(List.of());
       return;
     }
-    if (isScheduled(batches.getFirst())) {
+    if (isScheduled(batches.getFirst().batch())) {
       sendDuePart();
       return;
     }
     List<RouteBatch> joined = new ArrayList<>();
-    long updateCount = 0;
+    long weight = 0;
     do {
-      updateCount += batches.getFirst().getUpdateCount();
-      joined.add(batches.removeFirst());
+      weight += batches.getFirst().weight();
+      joined.add(removeFirstBatch());
     } while (!batches.isEmpty()
-        && !isScheduled(batches.getFirst())
-        && updateCount + batches.getFirst().getUpdateCount() <= MAX_JOINED_UPDATE_COUNT);
-
-    queuedWeight -= joined.size() + updateCount;
+        && !isScheduled(batches.getFirst().batch())
+        && weight + batches.getFirst().weight() <= MAX_JOINED_WEIGHT);
     encodeRequest(joined);
   }
 
   private void encodeRequest(List<RouteBatch> input) {
     RouteWriter.Request next = getWriter().createRequest(input, hasInputEnded && batches.isEmpty());
-    loop.offload(() -> next.batch().get().encode(), content -> startRequest(content, next.stamp()));
+    divideRequest(() -> List.of(next.batch().get()), next.stamp());
+  }
+
+  /** Replaces {@link #parts} with those of {@code content}, and sends the first. */
+  private void divideRequest(Supplier<List<RouteBatch>> content, WriterStamp stamp) {
+    boolean isExpanded = expandsPrefixes;
+    long maxWeight = options.maxPartWeight();
+    loop.offload(
+        () -> {
+          try {
+            List<RouteBatch> divided = new ArrayList<>();
+            for (RouteBatch batch : content.get()) {
+              divided.addAll(BatchSplitter.splitBatch(batch, maxWeight, isExpanded));
+            }
+            byte[] encoded = encodePart(divided.getFirst(), isExpanded);
+            return () -> {
+              parts.clear();
+              parts.addAll(divided);
+              getWriter().recordFurtherParts(parts.size() - 1);
+              startRequest(encoded, stamp);
+            };
+          } catch (InvalidInputException failure) {
+            return (Runnable) () -> refuseFeed(String.valueOf(failure.getMessage()));
+          }
+        },
+        Runnable::run);
+  }
+
+  private void encodeFirstPart(WriterStamp stamp) {
+    RouteBatch part = parts.getFirst();
+    boolean isExpanded = expandsPrefixes;
+    loop.offload(() -> encodePart(part, isExpanded), encoded -> startRequest(encoded, stamp));
+  }
+
+  private static byte[] encodePart(RouteBatch part, boolean isExpanded) {
+    return isExpanded ? part.encodeExpanded() : part.encode();
   }
 
   private boolean isScheduled(RouteBatch batch) {
@@ -234,18 +314,16 @@ final class RouteQueue {
       LOGGER.warn("the routes reach into the future; sending each line when its time has come");
     }
     long dueMs = loop.getWallClockMs() + SCHEDULE_STEP_MS;
-    RouteBatch batch = batches.removeFirst();
+    RouteBatch batch = removeFirstBatch();
     loop.offload(
         () ->
             List.of(
                 batch.selectUpdates(
                     timeMs -> timeMs <= dueMs, Math.min(dueMs, batch.getWatermarkMs())),
                 batch.selectUpdates(timeMs -> timeMs > dueMs, batch.getWatermarkMs())),
-        parts -> {
-          batches.addFirst(parts.getLast());
-
-          queuedWeight -= parts.getFirst().getUpdateCount();
-          loop.schedule(SCHEDULE_STEP_MS, () -> encodeRequest(List.of(parts.getFirst())));
+        halves -> {
+          batches.addFirst(weighBatch(halves.getLast()));
+          loop.schedule(SCHEDULE_STEP_MS, () -> encodeRequest(List.of(halves.getFirst())));
         });
   }
 
@@ -255,7 +333,7 @@ final class RouteQueue {
     }
     if (content.length > MAX_CONTENT_BYTES) {
       refuseFeed(
-          "the updates of one watermark take %d bytes compressed; the limit is %d"
+          "the updates of one switch take %d bytes compressed; the limit is %d"
               .formatted(content.length, MAX_CONTENT_BYTES));
       return;
     }

@@ -49,6 +49,14 @@ final class RouteWriter {
   private long silenceMs;
   private boolean hasLoggedStandby;
 
+  /** The further parts that this writer's latest takeover had. Another writer's may have as many. */
+  private int takeoverPartCount;
+
+  /** When a status first showed the present epoch. */
+  private long epochStartMs;
+
+  private boolean mayBeTakingOver;
+
   /** Whether the cluster had routes at the first status; null before that status. */
   private @Nullable Boolean hasPredecessor;
 
@@ -56,7 +64,7 @@ final class RouteWriter {
     this.writerId = writerId;
     isLive = options.timing() == RouteFeedOptions.Timing.LIVE;
     isDataset = options.isDataset();
-    feed = new CompactedFeed(options.replacesTables());
+    feed = new CompactedFeed(options.replacesTables(), options.maxHeapBytes());
   }
 
   RouteProgress getProgress(long waitMs) {
@@ -75,7 +83,7 @@ final class RouteWriter {
         && (status.sequence() == 0
             || hasInputEnded
             || silenceMs >= TAKEOVER_TIMEOUT_MS
-            || inputWatermarkMs > committedMs + TAKEOVER_TIMEOUT_MS);
+            || (inputWatermarkMs > committedMs + TAKEOVER_TIMEOUT_MS && !mayBeTakingOver));
   }
 
   /** Consumes the next {@code batches} of the input; only a standby may have none. */
@@ -123,6 +131,17 @@ final class RouteWriter {
         });
   }
 
+  /** Records that the latest request has {@code count} parts after its first. */
+  void recordFurtherParts(int count) {
+    takeoverPartCount = sequence == 1 ? count : takeoverPartCount;
+  }
+
+  /** Returns the stamp of a request's next part, once the previous one has been committed. */
+  WriterStamp createPartStamp() {
+    return new WriterStamp(writerId, epoch, ++sequence);
+  }
+
+  /** Records that all parts of the latest request have been committed. */
   void recordAcknowledgement() {
     if (hasLoggedStandby) {
       hasLoggedStandby = false;
@@ -148,6 +167,9 @@ final class RouteWriter {
       progressMs = nowMs;
     }
     silenceMs = nowMs - progressMs;
+    // A watermark stands still during a takeover in parts. Two feeds must not interrupt each other.
+    epochStartMs = status == null || newStatus.epoch() != status.epoch() ? nowMs : epochStartMs;
+    mayBeTakingOver = nowMs - epochStartMs < TAKEOVER_TIMEOUT_MS * takeoverPartCount;
     status = newStatus;
     sequence = 0;
     committedMs = newStatus.watermarkMs();

@@ -107,7 +107,7 @@ final class RouteEndpoints {
     RouteSubmission submission =
         new RouteSubmission(
             _ -> batch,
-            (long) MIN_LINE_BYTES * batch.getUpdateCount(),
+            MIN_LINE_BYTES * batch.getColumns().countPrefixes(),
             context.queryParams("region"),
             RouteSubmission.Source.REQUEST,
             readStamp(context));
@@ -142,7 +142,8 @@ final class RouteEndpoints {
             .filter(
                 update ->
                     update.statedTimeMs() < Math.max(update.timeMs(), previousWatermarkMs + 1))
-            .count();
+            .mapToLong(update -> update.prefixes().size())
+            .sum();
     Responses.sendJson(
         context,
         new Result(
