@@ -78,9 +78,14 @@ public final class RouteFeedReader implements Closeable {
   /** Reads the whole file and throws at its first invalid line. */
   public static void validate(Path file, @Nullable Topology topology) throws IOException {
     try (RouteFeedReader reader = open(file, topology)) {
-      while (reader.peekStatement() != null) {
-        reader.pendingStatement = null;
-      }
+      reader.validateRemainder();
+    }
+  }
+
+  /** Like {@link #validate}, for the lines that have not been read. */
+  public void validateRemainder() throws IOException {
+    while (peekStatement() != null) {
+      pendingStatement = null;
     }
   }
 
@@ -165,7 +170,8 @@ public final class RouteFeedReader implements Closeable {
     RouteBatch batch = readThrough(watermarkMs);
     RouteUpdate nextUpdate =
         Stream.concat(
-                deferredUpdates.stream(), Stream.ofNullable(pendingStatement).flatMap(next -> next.updates().stream()))
+                deferredUpdates.stream(),
+                Stream.ofNullable(pendingStatement).flatMap(next -> next.updates().stream()))
             .findFirst()
             .orElse(null);
     return batch.getUpdateCount() > 0 || nextUpdate == null

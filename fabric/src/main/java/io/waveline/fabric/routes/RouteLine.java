@@ -24,7 +24,9 @@ final class RouteLine {
 
   boolean areNextHopsUnknown;
 
-  /** The first invalid field. It counts only if the line's vrf, which may follow, is the fabric's. */
+  /**
+   * The first invalid field. It counts only if the line's vrf, which may follow, is the fabric's.
+   */
   @Nullable String fieldError;
 
   // These four count only in a route or a definition without a prefix.

@@ -155,7 +155,9 @@ final class RouteLineParser {
       long memberCount = line.nextHops == null ? 0 : line.nextHops.ifindexes.length;
       onAllocation.accept(
           addedCount
-              * (HELD_LINE_BYTES + 4 * memberCount + 2L * String.valueOf(line.deviceName).length()));
+              * (HELD_LINE_BYTES
+                  + 4 * memberCount
+                  + 2L * String.valueOf(line.deviceName).length()));
     }
   }
 
@@ -224,7 +226,9 @@ final class RouteLineParser {
     prefixSets.put(name, prefixes);
     if (prefixSets.size() > MAX_PREFIX_SET_COUNT) {
       throw new IllegalArgumentException(
-          "more than " + MAX_PREFIX_SET_COUNT + " names of prefix sets; define a name anew instead");
+          "more than "
+              + MAX_PREFIX_SET_COUNT
+              + " names of prefix sets; define a name anew instead");
     }
   }
 

@@ -19,8 +19,8 @@ import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * The framing of the route feed and the link event feed: JSON objects with a time_ms, some of
- * which are watermarks. Reading a line never blocks on the next one.
+ * The framing of the route feed and the link event feed: JSON objects with a time_ms, some of which
+ * are watermarks. Reading a line never blocks on the next one.
  */
 final class TimedJsonLines implements Closeable {
   /** The year 9999. A larger value is a time in microseconds or nanoseconds. */

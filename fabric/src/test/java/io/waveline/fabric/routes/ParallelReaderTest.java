@@ -127,7 +127,8 @@ final class ParallelReaderTest {
     StringBuilder text = new StringBuilder();
     for (int device = 0; device < 40; device++) {
       if (!bound.isEmpty()) {
-        text.append("{\"time_ms\":1,\"device\":\"t%d\",\"snapshot\":\"begin\"}\n".formatted(device));
+        text.append(
+            "{\"time_ms\":1,\"device\":\"t%d\",\"snapshot\":\"begin\"}\n".formatted(device));
       }
       for (int index = 0; index < 500; index++) {
         Prefix prefix = createPrefix(index + (isShared ? 0 : 500 * device));

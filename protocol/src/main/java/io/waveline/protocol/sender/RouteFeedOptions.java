@@ -9,7 +9,8 @@ import java.util.List;
  * @param regions the regions for which the watermarks hold; empty for the whole fabric
  * @param replacesTables whether the first routes of each device count as a snapshot
  * @param isDataset whether the input is a dataset, which begins with whole tables by definition
- * @param maxPartWeight the weight, as {@link BatchSplitter} counts it, at which a request is divided
+ * @param maxPartWeight the weight, as {@link BatchSplitter} counts it, at which a request is
+ *     divided
  * @param maxHeapBytes the limit for the sender's copy of the routes
  */
 public record RouteFeedOptions(

@@ -87,8 +87,7 @@ public final class RouteFeedUploader implements SenderListener {
 
   @Override
   public void onRoutesRefused(String reason) {
-    result.completeExceptionally(
-        new InvalidInputException("the routes were refused: " + reason));
+    result.completeExceptionally(new InvalidInputException("the routes were refused: " + reason));
   }
 
   @Override

@@ -49,7 +49,9 @@ final class RouteWriter {
   private long silenceMs;
   private boolean hasLoggedStandby;
 
-  /** The further parts that this writer's latest takeover had. Another writer's may have as many. */
+  /**
+   * The further parts that this writer's latest takeover had. Another writer's may have as many.
+   */
   private int takeoverPartCount;
 
   /** When a status first showed the present epoch. */
