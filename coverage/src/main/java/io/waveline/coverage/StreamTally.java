@@ -146,6 +146,10 @@ public final class StreamTally {
     }
   }
 
+  public long getRecordCount() {
+    return recordCount;
+  }
+
   public void addDroppedSamples(int sampleCount) {
     droppedSampleCount += sampleCount;
   }

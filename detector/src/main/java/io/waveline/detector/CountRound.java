@@ -19,6 +19,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /** The workers count their records, and the partitions return sums and the sampled links' rows. */
 final class CountRound implements DetectorRound {
@@ -98,6 +99,6 @@ final class CountRound implements DetectorRound {
             CountReply.merge(replies, context.topology()));
     return isFirstCount
         ? new CoverageRound(scope, counted, replies)
-        : new FilterRound(scope, counted, FetchedView.create(scope, counted, replies));
+        : new FilterRound(scope, counted, replies, Optional.of(scope.getExporters().getCoverage()));
   }
 }

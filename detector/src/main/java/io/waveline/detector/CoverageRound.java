@@ -11,22 +11,36 @@ import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.Statistic;
 import io.waveline.window.WindowContext;
 import java.util.List;
+import java.util.Optional;
 
-/** The exporter partitions complete the coverage, which decides how the window is used. */
+/**
+ * The exporter partitions complete the coverage, which decides how the window is used. Nearly all
+ * windows are complete, so the filter round of such a window shares this round trip.
+ */
 final class CoverageRound implements DetectorRound {
   private final WindowScope scope;
   private final CountedWindow counted;
   private final List<LinkReply> countReplies;
+  private final Optional<FilterRound> completeFilter;
 
   CoverageRound(WindowScope scope, CountedWindow counted, List<LinkReply> countReplies) {
     this.scope = scope;
     this.counted = counted;
     this.countReplies = countReplies;
+    completeFilter =
+        counted.query().isSampleOnly()
+            ? Optional.empty()
+            : Optional.of(new FilterRound(scope, counted, countReplies, Optional.empty()));
   }
 
   @Override
   public RoundRequest getRequest() {
-    return new RoundRequest(Stage.COVERAGE, null, PartitionMessages.NONE);
+    return new RoundRequest(
+        Stage.COVERAGE,
+        null,
+        completeFilter
+            .map(filter -> filter.getRequest().partitionRequests())
+            .orElse(PartitionMessages.NONE));
   }
 
   @Override
@@ -37,8 +51,10 @@ final class CoverageRound implements DetectorRound {
       return new UnusableWindow(scope, counted, FetchedView.create(scope, counted, countReplies));
     }
     learnTraffic(coverage);
-    if (!counted.query().isSampleOnly()) {
-      return new FilterRound(scope, counted, FetchedView.create(scope, counted, countReplies));
+    if (completeFilter.isPresent()) {
+      return coverage.isComplete()
+          ? completeFilter.get().accept(context, summaries, replies)
+          : new FilterRound(scope, counted, countReplies, Optional.of(coverage));
     }
     PreparedWindow prepared = counted.prepared();
     CountQuery query =

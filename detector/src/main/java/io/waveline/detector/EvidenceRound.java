@@ -31,7 +31,6 @@ import io.waveline.window.verdict.Findings;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * The workers return the candidates' flows, and the partitions the rows that inference reads. The
@@ -72,6 +71,7 @@ final class EvidenceRound implements DetectorRound {
         scope.createRequest(
             new LinkRequest.Evidence(
                 new LinkRequest.ViewParameters(observation.model(), observation.capacities()),
+                /* isFiltered= */ true,
                 observation.coverage().isComplete(),
                 candidateLinks,
                 List.of(
@@ -125,11 +125,8 @@ final class EvidenceRound implements DetectorRound {
     LinkSelection portRows =
         new LinkSelection(counted.getTopology())
             .addLinks(switches.ports().listComparedLinks(counted.getTopology()));
-    Supplier<DetectorPhase> conclusion = () -> concludeWindow(summary, switches, replies);
-    return view.links().findAbsentLinks(portRows.getLinks()).isEmpty()
-        ? conclusion.get()
-        : new FetchRound(
-            scope.createRequest(new LinkRequest.Fetch(), portRows, null), view.links(), conclusion);
+    return FetchRound.fetchAbsentRows(
+        scope, view.links(), portRows, () -> concludeWindow(summary, switches, replies));
   }
 
   private ConcludedWindow concludeWindow(

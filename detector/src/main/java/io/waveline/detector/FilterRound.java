@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The partitions test all links against the fabric's rates, and the candidates are selected. */
 final class FilterRound implements DetectorRound {
@@ -37,25 +38,36 @@ final class FilterRound implements DetectorRound {
   private final WindowScope scope;
   private final CountedWindow counted;
   private final FetchedView view;
-  private final LocalCoverage coverage;
+
   private final Map<Integer, Float> portSpeedsGbps;
   private final BitSet rankedLinks;
   private final RoundRequest request;
 
-  FilterRound(WindowScope scope, CountedWindow counted, FetchedView view) {
+  /**
+   * It changes no state, so it can be discarded.
+   *
+   * @param knownCoverage empty to assume a complete window
+   */
+  FilterRound(
+      WindowScope scope,
+      CountedWindow counted,
+      List<LinkReply> countReplies,
+      Optional<WindowCoverage> knownCoverage) {
     this.scope = scope;
     this.counted = counted;
-    this.view = view;
+    view = FetchedView.create(scope, counted, countReplies);
     Topology topology = counted.getTopology();
     Watchlist watchlist = scope.getState().watchlist();
-    WindowCoverage windowCoverage = scope.getExporters().getCoverage();
-    coverage = new LocalCoverage(topology, windowCoverage);
+    Optional<LocalCoverage> incomplete =
+        knownCoverage
+            .filter(coverage -> !coverage.isComplete())
+            .map(coverage -> new LocalCoverage(topology, coverage));
     view.model()
         .adaptToWindow(
             view.links().getCounts(),
             counted.links().sums(),
-            link -> coverage.isComplete() || coverage.getPodCoverage(link) >= MIN_POD_COVERAGE);
-
+            link ->
+                incomplete.isEmpty() || incomplete.get().getPodCoverage(link) >= MIN_POD_COVERAGE);
     portSpeedsGbps = watchlist.switches.ports.findOverstatedLinks(topology);
     rankedLinks = watchlist.findRankedLinks(topology);
     LinkSelection rows =
@@ -63,7 +75,14 @@ final class FilterRound implements DetectorRound {
             .addLinks(rankedLinks.stream())
             .addLinks(watchlist.switches.listExaminedLinks())
             .addLinks(portSpeedsGbps.keySet().stream().mapToInt(Integer::intValue))
-            .addLinks(SilentRacks.listReadLinks(counted.context(), windowCoverage));
+            .addLinks(
+                knownCoverage
+                    .map(coverage -> SilentRacks.listReadLinks(counted.context(), coverage))
+                    .orElseGet(
+                        () ->
+                            scope.getExporters().getSwitchesWithoutRecords().stream()
+                                .flatMap(topology::listLinks)
+                                .filter(topology::isHostLink)));
     request =
         scope.createRequest(
             new LinkRequest.Filter(view.createParameters(), rankedLinks), rows, null);
@@ -78,10 +97,20 @@ final class FilterRound implements DetectorRound {
   public DetectorPhase accept(
       WindowContext context, List<BinaryReader> summaries, List<LinkReply> replies) {
     view.links().addRows(replies);
-    FilterReply filtered = FilterReply.merge(replies, rankedLinks, context.topology());
+    return FetchRound.fetchAbsentRows(
+        scope,
+        view.links(),
+        new LinkSelection(counted.getTopology())
+            .addLinks(
+                SilentRacks.listReadLinks(counted.context(), scope.getExporters().getCoverage())),
+        () -> selectCandidates(replies));
+  }
+
+  private EvidenceRound selectCandidates(List<LinkReply> replies) {
+    FilterReply filtered = FilterReply.merge(replies, rankedLinks, counted.getTopology());
     DetectorState state = scope.getState();
     state.peers().measureShifts(counted.histograms());
-    if (coverage.isComplete()) {
+    if (scope.getExporters().getCoverage().isComplete()) {
       state
           .exports()
           .learnWindow(counted.statistics(), scope.getExporters().getCoverage().recordCount());
@@ -101,6 +130,7 @@ final class FilterRound implements DetectorRound {
     LinkCounts counts = view.links().getCounts();
     LinkBaselines baselines = view.links().getBaselines();
     WindowCoverage windowCoverage = scope.getExporters().getCoverage();
+    LocalCoverage coverage = new LocalCoverage(counted.getTopology(), windowCoverage);
     ExporterReports reports = scope.getExporters().getReports();
     LinkTables links =
         new LinkTables(

@@ -55,6 +55,7 @@ final class UnusableWindow implements DetectorRound {
         scope.createRequest(
             new LinkRequest.Evidence(
                 view.createParameters(),
+                /* isFiltered= */ false,
                 /* mayBeLearned= */ false,
                 new BitSet(),
                 List.of(

@@ -41,6 +41,7 @@ public final class LinkPartition implements Partition {
 
   // The results of the rounds, in their order.
   private ExcessRates excesses = new ExcessRates();
+  private Optional<byte[]> unfilteredStatistics = Optional.empty();
   private Optional<LinkCounts> counts = Optional.empty();
   private Optional<PendingWindow> pendingWindow = Optional.empty();
 
@@ -83,7 +84,8 @@ public final class LinkPartition implements Partition {
               context.topology(),
               sumCounts(LinkRequest.Count.readFrom(reader), summaries),
               links);
-      case FILTER -> {
+      case COVERAGE, FILTER -> {
+        resetFilter();
         LinkRequest.Filter filter = LinkRequest.Filter.readFrom(reader);
         FilterReply reply =
             FilterReply.scanLinks(createView(filter.parameters()), links, filter.rankedLinks());
@@ -93,8 +95,6 @@ public final class LinkPartition implements Partition {
       case EVIDENCE ->
           EvidenceReply.writeReply(body, concludeWindow(LinkRequest.Evidence.readFrom(reader)));
       case FETCH -> {}
-      case COVERAGE ->
-          throw new IllegalArgumentException("a link partition has no request in stage " + stage);
     }
     byte[] rows =
         stage == Stage.PREPARE
@@ -131,7 +131,17 @@ public final class LinkPartition implements Partition {
     return getCounts();
   }
 
+  /** Undoes the candidate filter of an earlier request, which assumed a complete window. */
+  private void resetFilter() {
+    unfilteredStatistics.ifPresentOrElse(
+        state.baselines()::setFilterStatistics,
+        () -> unfilteredStatistics = Optional.of(state.baselines().copyFilterStatistics()));
+  }
+
   private List<byte[]> concludeWindow(LinkRequest.Evidence request) {
+    if (!request.isFiltered()) {
+      resetFilter();
+    }
     LinkView view = createView(request.parameters());
     for (int link : request.candidateLinks().stream().toArray()) {
       CandidateFilter.resetLink(state.baselines(), link);

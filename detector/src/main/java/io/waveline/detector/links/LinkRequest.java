@@ -4,6 +4,8 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.baseline.NullModel;
 import io.waveline.detector.observation.Capacities;
+import io.waveline.detector.observation.LinkPass;
+import io.waveline.detector.observation.LinkView;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.partition.Stage;
 import io.waveline.detector.rounds.Codecs;
@@ -105,12 +107,14 @@ public sealed interface LinkRequest {
   /**
    * Asks for an {@link EvidenceReply}.
    *
+   * @param isFiltered false if the window must not advance the statistics of the candidate filter
    * @param mayBeLearned whether the partition's checkpoints must hold the window's counts
    * @param candidateLinks those whose filter statistics inference takes over
    * @param passRequests by {@link LinkPass} and partition
    */
   record Evidence(
       ViewParameters parameters,
+      boolean isFiltered,
       boolean mayBeLearned,
       BitSet candidateLinks,
       List<List<byte[]>> passRequests)
@@ -123,7 +127,7 @@ public sealed interface LinkRequest {
     @Override
     public void writeTo(BinaryWriter writer, int partition, RangeIndex links) {
       parameters.writeTo(writer);
-      links.writeLinks(writer.writeBoolean(mayBeLearned), candidateLinks);
+      links.writeLinks(writer.writeBoolean(isFiltered).writeBoolean(mayBeLearned), candidateLinks);
       writer.writeList(passRequests, (requests, _) -> writer.writeBytes(requests.get(partition)));
     }
 
@@ -131,6 +135,7 @@ public sealed interface LinkRequest {
     static Evidence readFrom(BinaryReader reader) {
       return new Evidence(
           ViewParameters.readFrom(reader),
+          reader.readBoolean(),
           reader.readBoolean(),
           RangeIndex.readLinks(reader),
           reader.readList(_ -> List.of(reader.readBytes())));

@@ -8,13 +8,19 @@ import io.waveline.coverage.CoverageSums;
 import io.waveline.coverage.StreamTally;
 import io.waveline.detector.exporters.ExporterModels;
 import io.waveline.detector.exporters.RackMedians;
+import io.waveline.detector.partition.IndexRange;
 import io.waveline.detector.partition.Partition;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.partition.Stage;
+import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.CountSummary;
+import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.ExporterCorrection;
+import io.waveline.detector.scoring.FabricLayout;
+import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,17 +30,26 @@ import java.util.Optional;
  * {@link ExporterRounds} writes its requests and reads its replies.
  */
 final class ExporterPartition implements Partition {
+  private static final int MAX_LISTED_SWITCH_COUNT = 512;
+
   private final SflowHistory sflowHistory;
   private final CoverageEstimator coverage;
-  private final ExporterModels models;
+  private final IndexRange switches;
+  private final Checkpoint previous;
+  private ExporterModels models;
   private WindowContext context;
+
+  /** Those of the latest count. */
+  private CounterMap statistics = new CounterMap();
 
   ExporterPartition(WindowContext context, PartitionLayout layout, int index, Checkpoint previous) {
     this.context = context;
     sflowHistory = SflowHistory.readCheckpoint(previous);
     coverage = CoverageEstimator.readFrom(previous);
     coverage.addIdleTime(Math.max(0, context.startMs() - previous.getEndMs()));
-    models = ExporterModels.readFrom(previous, layout.getSwitches(index));
+    switches = layout.getSwitches(index);
+    this.previous = previous;
+    models = ExporterModels.readFrom(previous, switches);
   }
 
   @Override
@@ -49,8 +64,16 @@ final class ExporterPartition implements Partition {
     switch (stage) {
       case PREPARE -> writeModel(reply);
       case COUNT -> acceptSummaries(reader, summaries, reply);
-      case COVERAGE -> coverage.concludeWindow(CoverageSums.readFrom(reader)).writeTo(reply);
-      case FILTER -> learnWindow(reader, reply);
+      case COVERAGE -> {
+        coverage.concludeWindow(CoverageSums.readFrom(reader)).writeTo(reply);
+        learnWindow(reader, reply);
+      }
+      case FILTER -> {
+        // The models have learned the window in stage COVERAGE, as a complete one.
+        models = ExporterModels.readFrom(previous, switches);
+        models.measureRacks(statistics, context.topology(), new BinaryWriter());
+        learnWindow(reader, reply);
+      }
       default -> throw new IllegalArgumentException("an exporter partition has no stage " + stage);
     }
     return reply.toByteArray();
@@ -75,8 +98,30 @@ final class ExporterPartition implements Partition {
       coverage
           .observeWindow(context, tallies, ClosingHeaders.readFrom(request), input.remoteRecords())
           .writeTo(reply.writeBoolean(!tallies.isEmpty()));
+      Codecs.writeInts(reply, listSwitchesWithoutRecords(tallies));
+    } else {
+      models = ExporterModels.readFrom(previous, switches);
     }
-    models.measureRacks(CountSummary.readStatistics(readers), context.topology(), reply);
+    statistics = CountSummary.readStatistics(readers);
+    models.measureRacks(statistics, context.topology(), reply);
+  }
+
+  /** Returns none of too many. With so sparse an export, few of them are silent. */
+  private int[] listSwitchesWithoutRecords(List<StreamTally> tallies) {
+    Topology topology = context.topology();
+    BitSet reportingSwitches = new BitSet();
+    for (StreamTally tally : tallies) {
+      int device = topology.findSwitch(tally.getKey().exporter());
+      if (device != Topology.NONE && tally.getRecordCount() > 0) {
+        reportingSwitches.set(device);
+      }
+    }
+    int[] devices =
+        switches.stream()
+            .filter(device -> !reportingSwitches.get(device))
+            .filter(FabricLayout.of(topology)::isExporting)
+            .toArray();
+    return devices.length > MAX_LISTED_SWITCH_COUNT ? new int[0] : devices;
   }
 
   private void learnWindow(BinaryReader request, BinaryWriter reply) {

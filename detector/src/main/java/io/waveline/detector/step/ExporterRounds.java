@@ -13,11 +13,13 @@ import io.waveline.detector.exporters.RackMedians;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.partition.PartitionMessages;
 import io.waveline.detector.partition.Stage;
+import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.ExporterCorrection;
 import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +36,7 @@ final class ExporterRounds implements ExporterView {
   private final Int2ObjectMap<ExporterCorrection> corrections = ExporterCorrection.createMap();
 
   private final List<SflowQuery.Block> sflowBlocks = new ArrayList<>();
+  private final BitSet switchesWithoutRecords = new BitSet();
   private SflowHistory.Usage sflowUsage = SflowHistory.Usage.NONE;
   private int horizonMs;
   private ClosingHeaders closingHeaders = ClosingHeaders.NONE;
@@ -60,17 +63,22 @@ final class ExporterRounds implements ExporterView {
             .mapToObj(partition -> createCountRequest(partition, topology))
             .toList();
       }
-      case COVERAGE -> coverageSums.orElseThrow().writeTo(request);
-      case FILTER -> {
-        request.writeBoolean(getCoverage().isComplete() && getCoverage().recordCount() > 0);
-        request.writeBoolean(medians.isPresent());
-        medians.ifPresent(present -> present.writeTo(request));
+      case COVERAGE -> {
+        coverageSums.orElseThrow().writeTo(request);
+        writeLearnRequest(/* isLearned= */ true, request);
       }
+      case FILTER ->
+          writeLearnRequest(getCoverage().isComplete() && getCoverage().recordCount() > 0, request);
       case EVIDENCE, FETCH -> {
         return List.of();
       }
     }
     return PartitionMessages.repeatRequest(partitionCount, request.toByteArray());
+  }
+
+  private void writeLearnRequest(boolean isLearned, BinaryWriter request) {
+    request.writeBoolean(isLearned).writeBoolean(medians.isPresent());
+    medians.ifPresent(present -> present.writeTo(request));
   }
 
   private byte[] createCountRequest(int partition, Topology topology) {
@@ -94,12 +102,17 @@ final class ExporterRounds implements ExporterView {
           coverageSums =
               Optional.of(
                   CoverageSums.merge(readers.stream().map(CoverageSums::readFrom).toList()));
+          readers.forEach(
+              reader ->
+                  Arrays.stream(Codecs.readInts(reader)).forEach(switchesWithoutRecords::set));
         }
         medians = RackMedians.computeMedians(readers);
       }
-      case COVERAGE ->
-          coverage =
-              WindowCoverage.join(context, readers.stream().map(CoveragePart::readFrom).toList());
+      case COVERAGE -> {
+        coverage =
+            WindowCoverage.join(context, readers.stream().map(CoveragePart::readFrom).toList());
+        reports = new ExporterReports(context.topology(), readers);
+      }
       case FILTER -> reports = new ExporterReports(context.topology(), readers);
       case EVIDENCE, FETCH -> {}
     }
@@ -136,12 +149,17 @@ final class ExporterRounds implements ExporterView {
   }
 
   @Override
+  public BitSet getSwitchesWithoutRecords() {
+    return switchesWithoutRecords;
+  }
+
+  @Override
   public WindowCoverage getCoverage() {
     return Objects.requireNonNull(coverage, "the stage COVERAGE has not ended");
   }
 
   @Override
   public ExporterReports getReports() {
-    return Objects.requireNonNull(reports, "the stage FILTER has not ended");
+    return Objects.requireNonNull(reports, "the stage COVERAGE has not ended");
   }
 }
