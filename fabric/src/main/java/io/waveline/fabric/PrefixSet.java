@@ -17,19 +17,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable set of prefixes in their natural order. Thread-safe.
  *
- * <p>It is a Patricia trie over the bits of family, address and length, whose branches are
+ * <p>It is a Patricia trie over the bits of family, address and length, whose nodes are
  * interned. Sets therefore share every subtree that they have in common, however they were built,
  * and an operation on two sets visits only the paths on which they differ. A set that lacks one of
  * another's 25,000 prefixes adds about 15 nodes.
  */
-@SuppressWarnings("ReferenceEquality") // Equal branches are one object.
+@SuppressWarnings("ReferenceEquality") // Equal sets are one object.
 public final class PrefixSet implements Iterable<Prefix> {
   private static final int ADDRESS_END_BIT = 1 + 128;
   private static final int KEY_BIT_COUNT = ADDRESS_END_BIT + Byte.SIZE;
 
   public static final PrefixSet EMPTY = new PrefixSet(new Prefix(new IpAddress(0, 0), 0), 0);
 
-  private static final Interner<PrefixSet> BRANCHES = Interners.newWeakInterner();
+  private static final Interner<PrefixSet> NODES = Interners.newWeakInterner();
 
   /**
    * Recent results by hash. Thousands of switches apply the same change to nearly the same sets.
@@ -78,7 +78,7 @@ public final class PrefixSet implements Iterable<Prefix> {
   }
 
   public static PrefixSet of(Prefix prefix) {
-    return new PrefixSet(prefix, 1);
+    return NODES.intern(new PrefixSet(prefix, 1));
   }
 
   /** {@code prefixes} may have any order and duplicates. */
@@ -199,8 +199,7 @@ public final class PrefixSet implements Iterable<Prefix> {
             && size == set.size
             && (size <= 1
                 ? first.equals(set.first)
-                : isSame(getLowerHalf(), set.getLowerHalf())
-                    && isSame(getUpperHalf(), set.getUpperHalf())));
+                : lowerHalf == set.lowerHalf && upperHalf == set.upperHalf));
   }
 
   @Override
@@ -215,11 +214,6 @@ public final class PrefixSet implements Iterable<Prefix> {
       case 1 -> first.toString();
       default -> size + " prefixes from " + first + " to " + last;
     };
-  }
-
-  /** Compares two interned sets. */
-  private static boolean isSame(PrefixSet left, PrefixSet right) {
-    return left == right || (left.size == 1 && right.size == 1 && left.first.equals(right.first));
   }
 
   private static PrefixSet createTrie(Prefix[] sorted, int start, int end) {
@@ -241,7 +235,7 @@ public final class PrefixSet implements Iterable<Prefix> {
   }
 
   private static PrefixSet combine(Operation operation, PrefixSet left, PrefixSet right) {
-    if (isSame(left, right)) {
+    if (left == right) {
       return operation == Operation.DIFFERENCE ? EMPTY : left;
     }
     int bit = Math.min(left.branchBit, right.branchBit);
@@ -262,8 +256,8 @@ public final class PrefixSet implements Iterable<Prefix> {
     Result cached = RESULT_CACHE[cacheIndex];
     if (cached != null
         && cached.operation() == operation
-        && isSame(cached.left(), left)
-        && isSame(cached.right(), right)) {
+        && cached.left() == left
+        && cached.right() == right) {
       return cached.value();
     }
     boolean isDeeperSetUpper = differingBit == bit;
@@ -296,7 +290,7 @@ public final class PrefixSet implements Iterable<Prefix> {
     if (lowerHalf.isEmpty() || upperHalf.isEmpty()) {
       return lowerHalf.isEmpty() ? upperHalf : lowerHalf;
     }
-    return BRANCHES.intern(new PrefixSet(lowerHalf, upperHalf));
+    return NODES.intern(new PrefixSet(lowerHalf, upperHalf));
   }
 
   /** Returns {@link #KEY_BIT_COUNT} for equal prefixes. */

@@ -39,7 +39,7 @@ class HistorySliceTest {
         }
       }
       RoutingHistory actual =
-          RoutingHistory.decodeForViews(slice.appendRoutes(history, 35).encodeHistory());
+          RoutingHistory.decodeForViews(slice.appendRoutes(history, 35).finishHistory().encode());
 
       for (long timeMs = 5; timeMs < 35; timeMs++) {
         assertThat(actual.getView(TOPOLOGY, timeMs, timeMs + 1).getDigest())
@@ -89,7 +89,7 @@ class HistorySliceTest {
 
     HistorySlice slice = new HistorySlice(TOPOLOGY, timeMs - 2, timeMs);
     byte[] page =
-        slice.appendRoutes(snapshot, timeMs - 1).appendRoutes(copy, timeMs).encodeHistory();
+        slice.appendRoutes(snapshot, timeMs - 1).appendRoutes(copy, timeMs).finishHistory().encode();
 
     assertThat(List.of(page, history.encode(), otherData.getLast()))
         .allMatch(bytes -> bytes.length > 0);

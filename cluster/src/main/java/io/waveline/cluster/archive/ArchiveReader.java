@@ -77,7 +77,7 @@ public final class ArchiveReader {
       if (routes != null && routes.page.topology().hash().equals(page.topology().hash())) {
         routes = new LoadedRoutes(page, routes.topology);
       } else {
-        history = RoutingHistory.createParallel();
+        history = new RoutingHistory();
         routes =
             new LoadedRoutes(
                 page, cachedTopology != null ? cachedTopology : loadTopology(page.topology()));

@@ -33,6 +33,7 @@ final class PageBuilder {
   private final Consumer<String> onFailure;
   private final ContentHash topologyHash;
   private final long routeMarginMs;
+  private final boolean supportsPrefixSets;
   private final List<byte[]> newBlobs = new ArrayList<>();
   private long byteCount;
 
@@ -57,6 +58,7 @@ final class PageBuilder {
     this.onFailure = onFailure;
     topologyHash = sources.state.getTopologyHash(startMs);
     routeMarginMs = sources.state.getSettings(startMs).computeRouteUncertaintyMs();
+    supportsPrefixSets = sources.state.getLogVersion() >= RouteLog.MIN_VERSION_WITH_PREFIX_SETS;
   }
 
   void buildPage() {
@@ -139,7 +141,7 @@ final class PageBuilder {
     RouteLog.Snapshot snapshot = sources.state.getRoutes().findSnapshot(fromMs);
     if (snapshot == null || latest.getRetainedFromMs() <= fromMs - routeMarginMs) {
       addBlob(
-          () -> Compression.compress(slice.appendRoutes(latest, Long.MAX_VALUE).encodeHistory()),
+          () -> encodeSlice(slice.appendRoutes(latest, Long.MAX_VALUE)),
           onHash);
       return;
     }
@@ -153,9 +155,13 @@ final class PageBuilder {
                   if (untilMs < endMs) {
                     addRoutes(slice, untilMs, latest, onHash);
                   } else {
-                    addBlob(() -> Compression.compress(slice.encodeHistory()), onHash);
+                    addBlob(() -> encodeSlice(slice), onHash);
                   }
                 }));
+  }
+
+  private byte[] encodeSlice(HistorySlice slice) {
+    return Compression.compress(slice.finishHistory().createSnapshot().encode(supportsPrefixSets));
   }
 
   private void encodeOpenEvents(Consumer<ContentHash> onHash) {

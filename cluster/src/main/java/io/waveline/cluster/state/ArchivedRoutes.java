@@ -44,7 +44,7 @@ public final class ArchivedRoutes {
     if (coveredMs <= endMs) {
       slice.appendRoutes(latest, endMs);
     }
-    return RoutingHistory.decodeForViews(slice.encodeHistory());
+    return slice.finishHistory();
   }
 
   /** Returns the blobs of the archive, then those of the route log, by the end of their windows. */

@@ -70,6 +70,9 @@ final class RouteBatchDecoder {
   /** False while an analyzer may lack {@link RouteUpdate.Kind#AWAIT_TABLE}. */
   private final boolean supportsAwaitedTables;
 
+  /** False while an analyzer may decode only one prefix in each row. */
+  private final boolean supportsPrefixSets;
+
   private final BitSet mismatchedRows = new BitSet();
 
   /** The updates of switches that belong to another route feed than the submission's. */
@@ -107,6 +110,7 @@ final class RouteBatchDecoder {
     toleratesMismatch = submission.toleratesInventoryMismatch(state);
     requiresVersion3 = state.getLogVersion() < MIN_VERSION_WITH_TABLE_STATEMENTS;
     supportsAwaitedTables = state.getLogVersion() >= RouteLog.MIN_VERSION_WITH_AWAITED_TABLES;
+    supportsPrefixSets = state.getLogVersion() >= RouteLog.MIN_VERSION_WITH_PREFIX_SETS;
     retainedFromMs =
         state.hasTopology() ? state.getRetainedTopologies().firstKey() : Long.MAX_VALUE;
     if (state.hasTopology()) {
@@ -295,7 +299,15 @@ final class RouteBatchDecoder {
     if (needsSwitches && !supportsAwaitedTables) {
       expanded = expanded.filterUpdates(update -> update.kind() != RouteUpdate.Kind.AWAIT_TABLE);
     }
-    RouteBatch batch = expanded.expandPrefixes().convertForLog(requiresVersion3);
+    if (!supportsPrefixSets) {
+      if (!expanded.canExpandPrefixes()) {
+        throw new InvalidInputException(
+            "the route batch has %d routes, which is too many for analyzers before analysis version %d; finish the upgrade first"
+                .formatted(expanded.countRoutes(), RouteLog.MIN_VERSION_WITH_PREFIX_SETS));
+      }
+      expanded = expanded.expandPrefixes(onAllocation);
+    }
+    RouteBatch batch = expanded.convertForLog(requiresVersion3);
     byte[] encoded = submission.stamp() == null ? batch.encodeUnnumbered() : batch.encode();
     if (encoded.length > RouteAdmission.MAX_BATCH_BYTES) {
       throw new InvalidInputException(

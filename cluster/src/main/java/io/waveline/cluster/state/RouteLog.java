@@ -56,6 +56,9 @@ public final class RouteLog {
 
   static final int MIN_VERSION_WITH_AWAITED_TABLES = 13;
 
+  /** From this version on, batches and histories may have sets of prefixes. */
+  public static final int MIN_VERSION_WITH_PREFIX_SETS = 17;
+
   /** The largest {@code routing_lookback_ms} that a later setting can ask for. */
   private static final long MAX_LOOKBACK_MS = 3_600_000;
 

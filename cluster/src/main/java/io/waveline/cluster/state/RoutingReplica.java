@@ -1,5 +1,6 @@
 package io.waveline.cluster.state;
 
+import io.waveline.fabric.forwarding.HistorySnapshot;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.Topology;
@@ -388,25 +389,30 @@ public final class RoutingReplica {
         });
   }
 
+  /** Only the copy is a job. It is encoded beside the jobs that follow. */
   private void createSnapshot(Consumer<EncodedSnapshot> callback) {
     snapshotCallback = null;
     long watermarkMs = appliedWatermarkMs;
     long entryCount = appliedEntryCount;
     long fromWindowMs = state.getRoutes().getLiveFromMs();
     long untilWindowMs = state.getNextWindowStartMs();
-    runJob(
+    boolean isGrouped = state.getLogVersion() >= RouteLog.MIN_VERSION_WITH_PREFIX_SETS;
+    this.<Supplier<EncodedSnapshot>>runJob(
         () -> {
           history.advanceWatermark(watermarkMs);
           boolean isTrimmed = needsTrimming();
-          byte[] bytes = Compression.compress(history.encode());
-          return new EncodedSnapshot(
-              bytes,
-              new Command.CompactRoutes(
-                  new RouteLog.Snapshot(
-                      ContentHash.of(bytes), entryCount, fromWindowMs, untilWindowMs),
-                  isTrimmed));
+          HistorySnapshot copy = history.createSnapshot();
+          return () -> {
+            byte[] bytes = Compression.compress(copy.encode(isGrouped));
+            return new EncodedSnapshot(
+                bytes,
+                new Command.CompactRoutes(
+                    new RouteLog.Snapshot(
+                        ContentHash.of(bytes), entryCount, fromWindowMs, untilWindowMs),
+                    isTrimmed));
+          };
         },
-        callback);
+        encoder -> loop.offload(encoder, callback));
   }
 
   /** Starts or continues a job; if the blob is unavailable, the job ends after a delay. */

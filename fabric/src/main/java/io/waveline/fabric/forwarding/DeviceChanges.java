@@ -1,32 +1,41 @@
 package io.waveline.fabric.forwarding;
 
-import io.waveline.fabric.Prefix;
+import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.routes.NextHops;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
-/** What some updates did to one device. Changes are added in time order for each prefix. */
+/** What some updates did to one device. Changes are added in time order. */
 final class DeviceChanges {
-  record Route(Prefix prefix, long timeMs, NextHops nextHops) {}
+  /** The last next hops that some prefixes got at one time, which may be a withdrawal. */
+  record Step(long timeMs, PrefixMap<NextHops> routes) {}
+
+  private record Route(PrefixSet prefixes, long timeMs, NextHops nextHops) {}
 
   private record Bound(long timeMs, boolean isUnknown, boolean isOrderVerified) {}
 
   private final List<Route> routes = new ArrayList<>();
   private final List<Bound> bounds = new ArrayList<>();
 
-  void addRoute(Prefix prefix, long timeMs, NextHops nextHops) {
-    routes.add(new Route(prefix, timeMs, nextHops));
+  void addRoutes(PrefixSet prefixes, long timeMs, NextHops nextHops) {
+    routes.add(new Route(prefixes, timeMs, nextHops));
   }
 
   void setFlags(long timeMs, boolean isUnknown, boolean isOrderVerified) {
     bounds.add(new Bound(timeMs, isUnknown, isOrderVerified));
   }
 
-  /** Returns the changes of routes by prefix and time. */
-  List<Route> sortRoutes() {
-    routes.sort(Comparator.comparing(Route::prefix));
-    return routes;
+  List<Step> listSteps() {
+    List<Step> steps = new ArrayList<>();
+    for (int index = 0; index < routes.size(); ) {
+      long timeMs = routes.get(index).timeMs();
+      PrefixMap.Builder<NextHops> builder = new PrefixMap.Builder<>();
+      for (; index < routes.size() && routes.get(index).timeMs() == timeMs; index++) {
+        builder.put(routes.get(index).prefixes(), routes.get(index).nextHops());
+      }
+      steps.add(new Step(timeMs, builder.build()));
+    }
+    return steps;
   }
 
   void applyFlagsTo(RoutingHistory.RouteSlot slot) {

@@ -16,11 +16,14 @@ import java.util.Map;
  */
 public final class DeviceTable {
   static final DeviceTable EMPTY =
-      new DeviceTable(new int[] {0}, new GroupTimeline[] {GroupTimeline.NO_ROUTE}, new int[0][]);
+      new DeviceTable(RunLayout.of(new int[] {0}, new int[] {0}), new GroupTimeline[] {GroupTimeline.NO_ROUTE}, new int[0][]);
 
   /** The first class of each run, starting with 0. */
   public final int[] runStarts;
 
+  final RunLayout layout;
+
+  /** The timelines to which {@link #layout} refers. */
   final GroupTimeline[] timelines;
 
   /** The time of the last change, or {@link Long#MIN_VALUE}. */
@@ -29,29 +32,33 @@ public final class DeviceTable {
   /** The time before which the switch had no routes at all, or {@link Long#MIN_VALUE}. */
   public final long firstRouteMs;
 
-  /** The members of all groups in force at the end of the view, ascending. */
+  /** The members of all groups in force at the end of the view. */
   private final int[] routedLinks;
 
   /** The groups at the end of the view of all routes to networks, even if they select no host. */
   private final int[][] networkGroups;
 
+  /** See {@link RoutingView#hasUnknownRoute}. */
+  final boolean hasUnknownRoute;
+
   /** See {@link RoutingView#getUnknownUntilMs}. */
   final long unknownUntilMs;
 
-  DeviceTable(int[] runStarts, GroupTimeline[] timelines, int[][] networkGroups) {
-    this(runStarts, timelines, networkGroups, Long.MIN_VALUE);
+  DeviceTable(RunLayout layout, GroupTimeline[] timelines, int[][] networkGroups) {
+    this(layout, timelines, networkGroups, Long.MIN_VALUE);
   }
 
   private DeviceTable(
-      int[] runStarts, GroupTimeline[] timelines, int[][] networkGroups, long unknownUntilMs) {
+      RunLayout layout, GroupTimeline[] timelines, int[][] networkGroups, long unknownUntilMs) {
     this.unknownUntilMs = unknownUntilMs;
     this.networkGroups = networkGroups;
-    this.runStarts = runStarts;
+    this.layout = layout;
+    runStarts = layout.starts;
     this.timelines = timelines;
     long lastMs = Long.MIN_VALUE;
     long firstMs = Long.MAX_VALUE;
     IntOpenHashSet links = new IntOpenHashSet();
-    for (GroupTimeline timeline : new ObjectOpenHashSet<>(timelines)) {
+    for (GroupTimeline timeline : timelines) {
       lastMs = Math.max(lastMs, timeline.getLastChangeMs());
       firstMs = Math.min(firstMs, timeline.getFirstRouteMs());
       for (int link : timeline.getLatestGroup()) {
@@ -61,11 +68,11 @@ public final class DeviceTable {
     lastChangeMs = lastMs;
     firstRouteMs = Math.min(firstMs, lastMs);
     routedLinks = links.toIntArray();
-    Arrays.sort(routedLinks);
+    hasUnknownRoute = links.contains(GroupTimeline.AMBIGUOUS);
   }
 
   public GroupTimeline getTimeline(int destinationClass) {
-    return timelines[SortedArrays.findFloorIndex(runStarts, destinationClass)];
+    return timelines[layout.timelineIndexes[SortedArrays.findFloorIndex(runStarts, destinationClass)]];
   }
 
   /** Returns this table with all routes unknown during {@code spans}. */
@@ -73,11 +80,10 @@ public final class DeviceTable {
     if (spans.isEmpty()) {
       return this;
     }
-    Map<GroupTimeline, GroupTimeline> masked = new HashMap<>();
     return new DeviceTable(
-        runStarts,
+        layout,
         Arrays.stream(timelines)
-            .map(timeline -> masked.computeIfAbsent(timeline, _ -> timeline.maskSpans(spans)))
+            .map(timeline -> timeline.maskSpans(spans))
             .toArray(GroupTimeline[]::new),
         networkGroups,
         spans.getEndMs());
@@ -87,10 +93,6 @@ public final class DeviceTable {
     return Arrays.stream(networkGroups)
         .filter(group -> IntArrayList.wrap(group).contains(directedLink))
         .toList();
-  }
-
-  boolean isRouted(int directedLink) {
-    return Arrays.binarySearch(routedLinks, directedLink) >= 0;
   }
 
   void addRoutedLinks(BitSet target) {

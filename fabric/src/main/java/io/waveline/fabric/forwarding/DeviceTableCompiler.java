@@ -1,5 +1,8 @@
 package io.waveline.fabric.forwarding;
 
+import io.waveline.fabric.PrefixSet;
+import io.waveline.fabric.forwarding.CoverageIndex.Coverage;
+import java.util.Comparator;
 import io.waveline.fabric.Bundles;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
@@ -18,117 +21,139 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Resolves longest prefix match for one switch in a single pass over its sorted routes. A stack
- * holds the prefixes that contain the current one.
+ * Compiles one switch's routes over a span. It takes the runs of an earlier table for the classes
+ * that no given change affects. The others get their latest groups, and then an earlier version for
+ * each change that is reverted.
  */
 final class DeviceTableCompiler {
-  /** A prefix with fewer host bits is a loopback address or a point-to-point subnet. */
-  private static final int MIN_NETWORK_HOST_BITS = 3;
+  /** Each range is searched for in all changes of the span, so more are compiled as one. */
+  private static final int MAX_RANGE_COUNT = 16;
 
   private final Topology topology;
-  private final DestinationClasses classes;
+  private final CoverageIndex coverages;
   private final int device;
-
+  private final PrefixMap<NextHops> finalTable;
+  private final List<RouteChange> changes;
   private final Map<NextHops, int[]> groups = new HashMap<>();
-  private final Map<GroupTimeline, GroupTimeline> sharedTimelines = new HashMap<>();
 
-  /** The latest timeline of one row for each group; full tables repeat a few of them. */
-  private final Map<NextHops, SingleChange> singleChanges = new HashMap<>();
-
-  private final List<OpenPrefix> openPrefixes = new ArrayList<>();
-  private final IntArrayList runStarts = new IntArrayList();
-  private final List<GroupTimeline> runTimelines = new ArrayList<>();
-
-  /** The first class that no run covers yet. */
-  private int nextClass;
-
-  private record OpenPrefix(int end, GroupTimeline timeline) {}
-
-  private record SingleChange(long timeMs, GroupTimeline timeline) {}
-
-  DeviceTableCompiler(Topology topology, DestinationClasses classes, int device) {
+  /** {@code changes} are those of the span, and lead to {@code finalTable}. */
+  DeviceTableCompiler(
+      Topology topology,
+      CoverageIndex coverages,
+      int device,
+      PrefixMap<NextHops> finalTable,
+      List<RouteChange> changes) {
     this.topology = topology;
-    this.classes = classes;
+    this.coverages = coverages;
     this.device = device;
-    openPrefixes.add(new OpenPrefix(classes.size(), GroupTimeline.NO_ROUTE));
+    this.finalTable = finalTable;
+    this.changes = changes;
   }
 
   /** Returns null if routes differ within a destination class, so that finer classes are needed. */
-  @Nullable DeviceTable compileTable(DeviceRoutes routes, Function<Prefix, Range> findRange) {
-    Set<NextHops> networkHops = new HashSet<>();
-    for (int row = 0, endRow; row < routes.size(); row = endRow) {
-      Prefix prefix = routes.prefixes[row];
-      endRow = routes.findEndRow(row);
-      if ((prefix.address().isIpv4() ? 32 : 128) - prefix.length() >= MIN_NETWORK_HOST_BITS) {
-        networkHops.add(routes.nextHops[endRow - 1]);
-      }
-      Range range = findRange.apply(prefix);
-      if (skipOwnClasses(range.start(), range.end()) == range.end()) {
-        continue;
-      }
-      coverClassesBefore(range.start());
-      GroupTimeline timeline =
-          createTimeline(routes, row, endRow).overlay(openPrefixes.getLast().timeline());
-      if (!range.isPartial()) {
-        openPrefixes.add(new OpenPrefix(range.end(), timeline));
-      } else if (!timeline.equals(openPrefixes.getLast().timeline())) {
+  @Nullable DeviceTable compileTable() {
+    return compileRanges(DeviceTable.EMPTY, new int[] {0, coverages.getClasses().size()});
+  }
+
+  /**
+   * Like {@link #compileTable}, from the table of an overlapping span.
+   *
+   * @param movedChanges the changes that are in one of the spans but not in the other
+   */
+  @Nullable DeviceTable patchTable(DeviceTable previous, List<RouteChange> movedChanges) {
+    List<Coverage> affected = new ArrayList<>();
+    movedChanges.forEach(change -> affected.add(coverages.findCoverage(change.prefixes())));
+    affected.sort(Comparator.comparingInt(Coverage::start));
+    IntArrayList bounds = new IntArrayList();
+    affected.forEach(range -> ClassRanges.appendRange(bounds, range.start(), range.end()));
+    if (bounds.size() > 2 * MAX_RANGE_COUNT) {
+      bounds.removeElements(1, bounds.size() - 1);
+    }
+    return compileRanges(previous, bounds.toIntArray());
+  }
+
+  /** {@code bounds} has the form of {@link ClassRanges#bounds}. */
+  private @Nullable DeviceTable compileRanges(DeviceTable previous, int[] bounds) {
+    DeviceTableBuilder builder = new DeviceTableBuilder(coverages.getClasses(), device, previous);
+    for (int index = 0; index < bounds.length; index += 2) {
+      TimelineRuns runs = compileRange(bounds[index], bounds[index + 1]);
+      if (runs == null) {
         return null;
       }
+      builder.copyRunsBefore(bounds[index]);
+      for (int run = 0; run < runs.size(); run++) {
+        builder.appendRun(runs.getEnd(run), runs.getTimeline(run));
+      }
     }
-    coverClassesBefore(classes.size());
-    return runStarts.isEmpty()
-        ? DeviceTable.EMPTY
-        : new DeviceTable(
-            runStarts.toIntArray(),
-            runTimelines.toArray(GroupTimeline[]::new),
-            networkHops.stream()
-                .map(this::resolveGroup)
-                .map(group -> Arrays.stream(group).filter(member -> member >= 0).toArray())
-                .toArray(int[][]::new));
+    builder.copyRunsBefore(coverages.getClasses().size());
+    return builder.build(listNetworkGroups());
   }
 
-  private void coverClassesBefore(int endClass) {
-    while (openPrefixes.size() > 1 && openPrefixes.getLast().end() <= endClass) {
-      OpenPrefix closed = openPrefixes.removeLast();
-      appendRun(closed.end(), closed.timeline());
+  private @Nullable TimelineRuns compileRange(int start, int end) {
+    TimelineRuns runs = new TimelineRuns(start);
+    if (!matchTable(finalTable, start, end, (_, runEnd, group) -> runs.appendRun(runEnd, group))) {
+      return null;
     }
-    appendRun(endClass, openPrefixes.getLast().timeline());
+    List<RouteChange> overlapping = new ArrayList<>();
+    for (RouteChange change : changes) {
+      if (coverages.findCoverage(change.prefixes()).overlaps(start, end)) {
+        overlapping.add(change);
+      }
+    }
+    // The table is reverted only for the prefixes that matter in this range.
+    PrefixMap<NextHops> table = finalTable;
+    while (!overlapping.isEmpty()) {
+      int count = overlapping.size();
+      List<RouteChange> step =
+          overlapping.subList(RouteChange.findStepStart(overlapping, count), count);
+      long timeMs = step.getFirst().timeMs();
+      int stepStart = end;
+      int stepEnd = start;
+      for (RouteChange change : step) {
+        Coverage coverage = coverages.findCoverage(change.prefixes());
+        stepStart = Math.min(stepStart, coverage.start());
+        stepEnd = Math.max(stepEnd, coverage.end());
+      }
+      table = RouteChange.revertChanges(table, step);
+      if (!matchTable(
+          table,
+          Math.max(start, stepStart),
+          Math.min(end, stepEnd),
+          (runStart, runEnd, group) -> runs.prependVersion(runStart, runEnd, group, timeMs))) {
+        return null;
+      }
+      step.clear();
+    }
+    return runs;
   }
 
-  private void appendRun(int endClass, GroupTimeline timeline) {
-    // The switch's own hosts join the preceding run, which makes the tables of racks identical.
-    int start = skipOwnClasses(nextClass, endClass);
-    if (start < endClass && (runStarts.isEmpty() || !runTimelines.getLast().equals(timeline))) {
-      runStarts.add(runStarts.isEmpty() ? 0 : start);
-      runTimelines.add(sharedTimelines.computeIfAbsent(timeline, Function.identity()));
-    }
-    nextClass = endClass;
+  private boolean matchTable(
+      PrefixMap<NextHops> table, int start, int end, PrefixMatcher.RunConsumer consumer) {
+    return new PrefixMatcher(coverages, device, start, end, consumer)
+        .matchTable(table, this::getGroup);
   }
 
-  private int skipOwnClasses(int start, int end) {
-    while (start < end && classes.isAttached(start, device)) {
-      start++;
+  private int[][] listNetworkGroups() {
+    List<int[]> networkGroups = new ArrayList<>();
+    for (Map.Entry<NextHops, PrefixSet> routes : finalTable.listGroups()) {
+      if (coverages.findCoverage(routes.getValue()).hasNetwork()) {
+        networkGroups.add(selectLinks(getGroup(routes.getKey())));
+      }
     }
-    return start;
+    return networkGroups.toArray(int[][]::new);
   }
 
-  private GroupTimeline createTimeline(DeviceRoutes routes, int startRow, int endRow) {
-    boolean isSingleChange = endRow == startRow + 1;
-    SingleChange known = isSingleChange ? singleChanges.get(routes.nextHops[startRow]) : null;
-    if (known != null && known.timeMs() == routes.timesMs[startRow]) {
-      return known.timeline();
+  private static int[] selectLinks(int[] group) {
+    for (int member : group) {
+      if (member < 0) {
+        return Arrays.stream(group).filter(link -> link >= 0).toArray();
+      }
     }
-    GroupTimeline.Builder builder = new GroupTimeline.Builder();
-    for (int row = startRow; row < endRow; row++) {
-      builder.addVersion(
-          routes.timesMs[row], groups.computeIfAbsent(routes.nextHops[row], this::resolveGroup));
-    }
-    GroupTimeline timeline = builder.build();
-    if (isSingleChange) {
-      singleChanges.put(
-          routes.nextHops[startRow], new SingleChange(routes.timesMs[startRow], timeline));
-    }
-    return timeline;
+    return group;
+  }
+
+  private int[] getGroup(NextHops nextHops) {
+    return groups.computeIfAbsent(nextHops, this::resolveGroup);
   }
 
   /** A bundle, named by its own ifindex or by a member's, is represented by its leader. */

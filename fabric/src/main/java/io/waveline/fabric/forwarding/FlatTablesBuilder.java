@@ -79,9 +79,9 @@ public final class FlatTablesBuilder {
     boolean isOpaque = getTables().isLearnable(device);
 
     Object2IntMap<int[]> groupEntries = createArrayMap();
-    int[] runs = new int[2 * table.runStarts.length];
-    for (int run = 0; run < table.runStarts.length; run++) {
-      GroupTimeline timeline = table.timelines[run];
+    int[] entries = new int[table.timelines.length];
+    for (int index = 0; index < entries.length; index++) {
+      GroupTimeline timeline = table.timelines[index];
       int[] group = timeline.getLatestGroup();
       int entry =
           isLinux && group.length > 1
@@ -90,8 +90,12 @@ public final class FlatTablesBuilder {
                   group, _ -> appendGroup(group, memberOffset, isOpaque));
       boolean isChanged =
           entry != FlatTables.UNRESOLVED && timeline.getLastChangeMs() > table.firstRouteMs;
+      entries[index] = isChanged ? entry | FlatTables.CHANGED_FLAG : entry;
+    }
+    int[] runs = new int[2 * table.runStarts.length];
+    for (int run = 0; run < table.runStarts.length; run++) {
       runs[2 * run] = table.runStarts[run];
-      runs[2 * run + 1] = isChanged ? entry | FlatTables.CHANGED_FLAG : entry;
+      runs[2 * run + 1] = entries[table.layout.timelineIndexes[run]];
     }
     setHeader(device, memberOffset, runs);
   }

@@ -1,5 +1,7 @@
 package io.waveline.fabric.forwarding;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -150,35 +152,12 @@ public final class GroupTimeline {
     }
   }
 
-  /** Returns this timeline, with the groups of {@code fallback} while this one has no route. */
-  GroupTimeline overlay(GroupTimeline fallback) {
-    boolean hasGap = false;
-    for (int[] group : groups) {
-      hasGap |= group.length == 0;
-    }
-    if (!hasGap || fallback.equals(NO_ROUTE)) {
-      return this;
-    }
-    Builder builder = new Builder();
-    long timeMs = DeviceRoutes.INITIAL_TIME_MS;
-    int version = 0;
-    int fallbackVersion = 0;
-    while (version < groups.length && fallbackVersion < fallback.groups.length) {
-      int[] group = groups[version];
-      builder.addVersion(timeMs, group.length > 0 ? group : fallback.groups[fallbackVersion]);
-      timeMs = Math.min(getEndMs(version), fallback.getEndMs(fallbackVersion));
-      version += getEndMs(version) == timeMs ? 1 : 0;
-      fallbackVersion += fallback.getEndMs(fallbackVersion) == timeMs ? 1 : 0;
-    }
-    return builder.build();
-  }
-
   /** Returns this timeline with unknown groups during {@code spans}. */
   GroupTimeline maskSpans(TimeSpans spans) {
     Builder builder = new Builder();
     LongStream ownTimesMs =
         LongStream.concat(
-            LongStream.of(DeviceRoutes.INITIAL_TIME_MS), Arrays.stream(changeTimesMs));
+            LongStream.of(RouteRow.INITIAL_TIME_MS), Arrays.stream(changeTimesMs));
     for (long timeMs : LongStream.concat(ownTimesMs, spans.streamBounds()).sorted().toArray()) {
       int[] group = groups[findVersion(timeMs)];
       builder.addVersion(timeMs, spans.contains(timeMs) ? createUnknownGroup(group) : group);
@@ -204,11 +183,6 @@ public final class GroupTimeline {
   @Override
   public int hashCode() {
     return hashCode;
-  }
-
-  /** Returns the time at which {@code version} is replaced, or {@link Long#MAX_VALUE}. */
-  private long getEndMs(int version) {
-    return version < changeTimesMs.length ? changeTimesMs[version] : Long.MAX_VALUE;
   }
 
   private int findVersion(long timeMs) {
@@ -250,10 +224,10 @@ public final class GroupTimeline {
   /** Starts without a route, and takes versions in time order. */
   static final class Builder {
     private final LongArrayList changeTimesMs = new LongArrayList();
-    private final List<int[]> groups = new ArrayList<>(List.of(new int[0]));
+    private final List<int[]> groups = new ArrayList<>(List.of(IntArrays.EMPTY_ARRAY));
 
     void addVersion(long timeMs, int[] group) {
-      if (timeMs == DeviceRoutes.INITIAL_TIME_MS) {
+      if (timeMs == RouteRow.INITIAL_TIME_MS) {
         groups.set(0, group);
       } else if (!Arrays.equals(group, groups.getLast())) {
         changeTimesMs.add(timeMs);
@@ -262,7 +236,7 @@ public final class GroupTimeline {
     }
 
     GroupTimeline build() {
-      return new GroupTimeline(changeTimesMs.toLongArray(), groups.toArray(int[][]::new));
+      return new GroupTimeline(changeTimesMs.isEmpty() ? LongArrays.EMPTY_ARRAY : changeTimesMs.toLongArray(), groups.toArray(int[][]::new));
     }
   }
 }

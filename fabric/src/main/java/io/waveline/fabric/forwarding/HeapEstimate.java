@@ -1,5 +1,8 @@
 package io.waveline.fabric.forwarding;
 
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import io.waveline.fabric.PrefixSet;
+import io.waveline.fabric.routes.PrefixSetCodec;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteColumns;
@@ -11,10 +14,16 @@ import java.util.Set;
 /** Adds up the heap that parts of a {@link RoutingHistory} need while it is being encoded. */
 final class HeapEstimate {
   private static final long ROW_BYTES = 40;
+
+  /** A slot of a hash map, that of its copy in a snapshot, and an entry. */
+  private static final long ENTRY_BYTES = 72;
+
+  private static final long PREFIX_BYTES = 56;
   private static final long VALUE_BYTES = 112;
   private static final long DEVICE_BYTES = 768;
 
   private final Set<Object> countedValues = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<PrefixSet> countedNodes = new ObjectOpenHashSet<>();
   private final Set<String> deviceNames = new HashSet<>();
   private long byteCount;
 
@@ -27,12 +36,27 @@ final class HeapEstimate {
   }
 
   void addEntry(Prefix prefix) {
-    byteCount += ROW_BYTES + (countedValues.add(prefix) ? VALUE_BYTES : 0);
+    byteCount += ENTRY_BYTES + (countedValues.add(prefix) ? PREFIX_BYTES : 0);
   }
 
-  void addRoute(Prefix prefix, NextHops nextHops) {
-    addEntry(prefix);
+  void addRow(PrefixSet prefixes, NextHops nextHops) {
+    addNodes(prefixes);
+    byteCount += ROW_BYTES;
     byteCount += countedValues.add(nextHops) ? VALUE_BYTES + 24L * nextHops.ifindexes.length : 0;
+  }
+
+  /** Adds the subtrees that no earlier set had. */
+  void addNodes(PrefixSet prefixes) {
+    if (prefixes.isEmpty() || !countedNodes.add(prefixes)) {
+      return;
+    }
+    byteCount += PrefixSetCodec.NODE_BYTES;
+    if (prefixes.size() == 1) {
+      byteCount += PREFIX_BYTES;
+    } else {
+      addNodes(prefixes.getLowerHalf());
+      addNodes(prefixes.getUpperHalf());
+    }
   }
 
   void addColumns(RouteColumns columns) {
@@ -44,7 +68,7 @@ final class HeapEstimate {
       }
     }
     for (int row = 0; row < columns.size(); row++) {
-      addRoute(columns.prefixes.get(row).getFirst(), columns.nextHops.get(row));
+      addRow(columns.prefixes.get(row), columns.nextHops.get(row));
     }
   }
 }

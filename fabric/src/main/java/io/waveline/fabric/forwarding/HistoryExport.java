@@ -1,5 +1,6 @@
 package io.waveline.fabric.forwarding;
 
+import java.util.stream.Collectors;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory.RouteSlot;
 import io.waveline.fabric.routes.NextHops;
@@ -54,14 +55,13 @@ public final class HistoryExport {
   }
 
   private void addSwitch(RouteSlot slot, TimeSpans allUnknownSpans) {
-    DeviceRoutes routes = slot.routes.sliceRoutes(fromMs, toMs);
-    IntStream.range(0, routes.size())
-        .forEach(
-            row -> {
-              long timeMs = Math.max(fromMs, routes.timesMs[row]);
-              addLines(
-                  timeMs, writer -> writer.writeUpdate(createUpdate(slot, routes, row, timeMs)));
-            });
+    PrefixMap<NextHops> initialTable = slot.routes.getTable(fromMs);
+    if (!initialTable.getPrefixes().isEmpty()) {
+      addRoutes(slot, fromMs, initialTable, List.of());
+    }
+    slot.routes.listChanges(fromMs, toMs).stream()
+        .collect(Collectors.groupingBy(RouteChange::timeMs))
+        .forEach((timeMs, changes) -> addRoutes(slot, timeMs, new PrefixMap<>(), changes));
     TimeSpans unknownSpans = allUnknownSpans.slice(fromMs, toMs);
     TimeSpans verifiedSpans = slot.verifiedSpans.slice(fromMs, toMs);
     LongStream.concat(unknownSpans.streamBounds(), verifiedSpans.streamBounds())
@@ -74,18 +74,29 @@ public final class HistoryExport {
                     writer -> writeState(slot, timeMs, unknownSpans.contains(timeMs), writer)));
   }
 
+  /** The rows are listed only when they are written. */
+  private void addRoutes(
+      RouteSlot slot, long timeMs, PrefixMap<NextHops> table, List<RouteChange> changes) {
+    addLines(
+        timeMs,
+        writer -> {
+          for (RouteRow row : RouteRow.listRows(table, changes)) {
+            writer.writeUpdate(createUpdate(slot, row, timeMs));
+          }
+        });
+  }
+
   private void addLines(long timeMs, Lines lines) {
     linesByTimeMs.computeIfAbsent(timeMs, _ -> new ArrayList<>()).add(lines);
   }
 
   private void writeState(RouteSlot slot, long timeMs, boolean isUnknown, RouteFeedWriter writer)
       throws IOException {
-    DeviceRoutes table = slot.routes.sliceRoutes(timeMs, timeMs);
     writer.writeSnapshot(
         timeMs,
         slot.deviceName,
-        IntStream.range(0, table.size())
-            .mapToObj(row -> createUpdate(slot, table, row, timeMs))
+        RouteRow.listRows(slot.routes.getTable(timeMs), List.of()).stream()
+            .map(row -> createUpdate(slot, row, timeMs))
             .toList(),
         slot.verifiedSpans.contains(timeMs));
     if (isUnknown) {
@@ -93,8 +104,8 @@ public final class HistoryExport {
     }
   }
 
-  private RouteUpdate createUpdate(RouteSlot slot, DeviceRoutes routes, int row, long timeMs) {
-    NextHops nextHops = validator.restrictToLinks(slot.deviceName, routes.nextHops[row]);
-    return new RouteUpdate(timeMs, slot.deviceName, routes.prefixes[row], nextHops.ifindexes);
+  private RouteUpdate createUpdate(RouteSlot slot, RouteRow row, long timeMs) {
+    NextHops nextHops = validator.restrictToLinks(slot.deviceName, row.nextHops());
+    return new RouteUpdate(timeMs, slot.deviceName, row.prefix(), nextHops.ifindexes);
   }
 }

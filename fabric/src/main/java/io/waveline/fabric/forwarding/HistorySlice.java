@@ -9,15 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the routes of one topology's switches over a span, from histories that each cover a part
- * of it. The result has no state of the feed, so it serves only views. Only one switch's routes are
- * decoded at a time, because the heap has no room for a second copy of the history.
+ * of it. The result has no state of the feed, so it serves only views.
  */
 public final class HistorySlice {
   private final Topology topology;
   private final long fromMs;
   private final long toMs;
   private final RoutingHistory slice = new RoutingHistory();
-  private EncodedRoutes routes = new EncodedRoutes();
   private long coveredToMs;
 
   /** Both bounds are inclusive. */
@@ -33,17 +31,6 @@ public final class HistorySlice {
    * Times that {@code source} does not cover become unknown spans.
    */
   public HistorySlice appendRoutes(RoutingHistory source, long untilMs) {
-    return appendRoutes(source, null, untilMs);
-  }
-
-  /** Like {@link #appendRoutes(RoutingHistory, long)}, for an encoded history. */
-  public HistorySlice appendRoutes(byte[] encodedSource, long untilMs) {
-    RoutingHistory.Parts source = RoutingHistory.decodeParts(encodedSource, /* keepsFeed= */ false);
-    return appendRoutes(source.history(), source.routes(), untilMs);
-  }
-
-  private HistorySlice appendRoutes(
-      RoutingHistory source, @Nullable EncodedRoutes sourceRoutes, long untilMs) {
     long startMs = coveredToMs;
     coveredToMs = Math.clamp(untilMs, startMs, toMs);
     TimeSpans uncoveredSpans =
@@ -51,20 +38,12 @@ public final class HistorySlice {
             .setFrom(Long.MIN_VALUE, /* isContained= */ true)
             .setFrom(source.getRetainedFromMs(), /* isContained= */ false)
             .setFrom(source.getWatermarkMs() + 1, /* isContained= */ true);
-    EncodedRoutes joined = new EncodedRoutes();
-    for (int device : listSwitchesByName()) {
+    for (int device = 0; device < topology.getSwitchCount(); device++) {
       String name = topology.getDeviceName(device);
       RouteSlot sourceSlot = source.getSlot(name);
       RouteSlot slot = slice.getSlot(name);
-      DeviceRoutes added =
-          sourceRoutes == null
-              ? sourceSlot.routes.sliceRoutes(startMs, coveredToMs)
-              : sourceRoutes.readRoutes(name).slice(startMs, coveredToMs);
-      joined.addRoutes(
-          name,
-          startMs == fromMs
-              ? added
-              : DeviceRoutes.joinSegments(List.of(routes.readRoutes(name), added)));
+      DeviceHistory added = sourceSlot.routes.sliceRoutes(startMs, coveredToMs);
+      slot.routes = startMs == fromMs ? added : slot.routes.appendHistory(startMs, added);
       TimeSpans unknownSpans =
           source.findUnknownSpans(sourceSlot, topology.getDevice(device).routeFeed());
       slot.unknownSpans =
@@ -72,21 +51,18 @@ public final class HistorySlice {
       slot.verifiedSpans = slot.verifiedSpans.replaceFrom(startMs, sourceSlot.verifiedSpans);
       slot.replaceSpans(spans -> spans.slice(fromMs, toMs));
     }
-    routes = joined;
     return this;
   }
 
-  private List<Integer> listSwitchesByName() {
-    return IntStream.range(0, topology.getSwitchCount())
-        .boxed()
-        .sorted(Comparator.comparing(topology::getDeviceName))
-        .toList();
+  /** Like {@link #appendRoutes(RoutingHistory, long)}, for an encoded history. */
+  public HistorySlice appendRoutes(byte[] encodedSource, long untilMs) {
+    return appendRoutes(RoutingHistory.decodeForViews(encodedSource), untilMs);
   }
 
-  /** Returns the form that {@link RoutingHistory#decode} reads. The whole span must be covered. */
-  public byte[] encodeHistory() {
+  /** Returns the history of the span, all of which must be covered. */
+  public RoutingHistory finishHistory() {
     slice.advanceWatermark(coveredToMs);
     slice.discardBefore(fromMs);
-    return slice.encodeWithRoutes(routes);
+    return slice;
   }
 }

@@ -23,6 +23,10 @@ final class PendingUpdates {
     }
   }
 
+  void addAll(PendingUpdates other) {
+    entries.addAll(other.entries);
+  }
+
   /** Drops the updates that the {@link RouteUpdate.Kind#RESET} marks of a new batch supersede. */
   void removeSuperseded(RouteBatch newBatch) {
     Map<String, Long> resetTimesMs = new HashMap<>();

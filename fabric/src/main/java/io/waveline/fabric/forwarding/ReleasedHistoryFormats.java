@@ -1,5 +1,9 @@
 package io.waveline.fabric.forwarding;
 
+import io.waveline.fabric.PrefixSet;
+import io.waveline.common.BinaryWriter;
+import java.util.TreeMap;
+import io.waveline.fabric.forwarding.StatedTable.Entry;
 import io.waveline.common.BinaryReader;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.NextHops;
@@ -11,19 +15,90 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Reads what follows the route changes in versions 1 to 4 of an encoded {@link RoutingHistory}.
- * Version 1 has nothing, version 2 adds the stated time of each entry, version 3 the pending
- * updates and the state of a restore, and version 4 the ties.
+ * Versions 1 to 5 of an encoded {@link RoutingHistory}, which have a row for each prefix. Version 1
+ * has only the route changes, version 2 adds the stated time of each entry, version 3 the pending
+ * updates and the state of a restore, version 4 the ties, and version 5 the marks.
  */
 final class ReleasedHistoryFormats {
+  static final int LATEST_VERSION = 5;
+
   private ReleasedHistoryFormats() {}
 
-  /** Fills {@code stated}, and removes the changes that are still pending from {@code routes}. */
-  static void readStatedRoutes(
+  /** Writes the route changes and the stated routes of {@link #LATEST_VERSION}. */
+  static void writeRoutes(
+      Map<String, DeviceHistory> routes, StatedRoutes stated, BinaryWriter writer) {
+    RouteColumns changes = RouteColumns.createSequential();
+    routes.forEach(
+        (name, history) ->
+            RouteRow.listRows(history)
+                .forEach(
+                    row ->
+                        changes.add(
+                            row.timeMs(), name, PrefixSet.of(row.prefix()), row.nextHops())));
+    changes.writeTo(writer);
+    RouteColumns entries = RouteColumns.createSequential();
+    RouteColumns ties = RouteColumns.createSequential();
+    for (String name : stated.listDeviceNames()) {
+      for (Map.Entry<Entry, PrefixSet> part : stated.getTable(name).entries.listEntries()) {
+        Entry entry = part.getKey();
+        for (Prefix prefix : part.getValue()) {
+          entries.add(entry.statedTimeMs(), name, PrefixSet.of(prefix), entry.nextHops());
+          if (entry.hasTie()) {
+            ties.add(entry.tieWatermarkMs(), name, PrefixSet.of(prefix), NextHops.WITHDRAWN);
+          }
+        }
+      }
+    }
+    entries.writeTo(writer);
+    ties.writeTo(writer);
+    stated.writeMarks(writer);
+  }
+
+  /** Reads the route changes of any version, and holds the rows of only one device at a time. */
+  static Map<String, DeviceHistory> readChanges(BinaryReader reader) {
+    RouteColumns columns = RouteColumns.readSequential(reader);
+    Map<String, DeviceHistory> routes = new TreeMap<>();
+    for (int row = 0; row < columns.size(); ) {
+      String name = columns.deviceNames.get(row);
+      List<RouteRow> rows = RouteRow.listRows(routes.getOrDefault(name, DeviceHistory.EMPTY));
+      for (; row < columns.size() && columns.deviceNames.get(row).equals(name); row++) {
+        rows.add(
+            new RouteRow(
+                getPrefix(columns, row), columns.timesMs.get(row), columns.nextHops.get(row)));
+      }
+      routes.put(name, RouteRow.createHistory(rows));
+    }
+    return routes;
+  }
+
+  /**
+   * Reads the stated routes of {@link #LATEST_VERSION}. Without {@code keepsEntries}, the result
+   * must get no updates.
+   */
+  static void readLatestStatedRoutes(
+      BinaryReader reader, StatedRoutes stated, boolean keepsEntries) {
+    RouteColumns entries = RouteColumns.readSequential(reader);
+    for (int row = 0; keepsEntries && row < entries.size(); row++) {
+      stated
+          .getTable(entries.deviceNames.get(row))
+          .entries
+          .putEntries(
+              entries.prefixes.get(row),
+              new Entry(entries.timesMs.get(row), entries.nextHops.get(row)));
+    }
+    readTies(reader, stated);
+    stated.readMarks(reader);
+  }
+
+  /**
+   * Reads the stated routes of the versions before {@link #LATEST_VERSION}, and moves the changes
+   * that are still pending from {@code routes} to {@code stated}.
+   */
+  static void readEarlierStatedRoutes(
       BinaryReader reader,
       int version,
       long retainedFromMs,
-      Map<String, DeviceRoutes> routes,
+      Map<String, DeviceHistory> routes,
       StatedRoutes stated,
       ReleasedLogReplay replay) {
     long appliedThroughMs = Math.max(stated.getWatermarkMs(), stated.getWatermarkMs() + 1);
@@ -35,11 +110,13 @@ final class ReleasedHistoryFormats {
       }
       for (int row = 0; row < times.size(); row++) {
         String name = times.deviceNames.get(row);
-        Prefix prefix = times.prefixes.get(row).getFirst();
+        Prefix prefix = getPrefix(times, row);
         NextHops nextHops =
-            routes.getOrDefault(name, DeviceRoutes.EMPTY).findLatestNextHops(prefix);
+            routes.getOrDefault(name, DeviceHistory.EMPTY).getLatestTable().findValue(prefix);
         long timeMs = Math.min(appliedThroughMs, times.timesMs.get(row));
-        stated.getTable(name).putEntry(prefix, new StatedTable.Entry(timeMs, nextHops));
+        stated
+            .getTable(name)
+            .putEntry(prefix, new Entry(timeMs, nextHops == null ? NextHops.WITHDRAWN : nextHops));
       }
     }
     boolean hasAllTimes = false;
@@ -53,51 +130,62 @@ final class ReleasedHistoryFormats {
       }
     }
     if (hasAllTimes) {
-      routes.forEach((name, rows) -> addRewoundEntries(rows, stated.getTable(name)));
+      routes.forEach((name, history) -> addRewoundEntries(history, stated.getTable(name)));
     } else {
       routes.forEach(
-          (name, rows) -> addMissingEntries(rows, retainedFromMs, stated.getTable(name)));
+          (name, history) -> addMissingEntries(history, retainedFromMs, stated.getTable(name)));
     }
     if (version >= 4) {
-      stated.readTies(reader);
+      readTies(reader, stated);
     }
   }
 
-  private static RouteBatch removeChangesAfter(long timeMs, Map<String, DeviceRoutes> routes) {
+  private static void readTies(BinaryReader reader, StatedRoutes stated) {
+    RouteColumns ties = RouteColumns.readSequential(reader);
+    for (int row = 0; row < ties.size(); row++) {
+      StatedTable table = stated.getTable(ties.deviceNames.get(row));
+      Entry entry = table.getEntry(getPrefix(ties, row));
+      table.putEntry(
+          getPrefix(ties, row),
+          new Entry(entry.statedTimeMs(), entry.nextHops(), ties.timesMs.get(row)));
+    }
+  }
+
+  private static Prefix getPrefix(RouteColumns columns, int row) {
+    return columns.prefixes.get(row).getFirst();
+  }
+
+  private static RouteBatch removeChangesAfter(long timeMs, Map<String, DeviceHistory> routes) {
     List<RouteUpdate> updates = new ArrayList<>();
     routes.forEach(
-        (name, rows) -> {
-          for (int row = 0; row < rows.size(); row++) {
-            if (rows.timesMs[row] > timeMs) {
-              updates.add(
-                  new RouteUpdate(
-                      rows.timesMs[row], name, rows.prefixes[row], rows.nextHops[row].ifindexes));
-            }
+        (name, history) -> {
+          List<RouteChange> changes = history.listChanges(timeMs, Long.MAX_VALUE);
+          for (RouteRow row : RouteRow.listRows(new PrefixMap<>(), changes)) {
+            updates.add(
+                new RouteUpdate(row.timeMs(), name, row.prefix(), row.nextHops().ifindexes));
           }
         });
-    routes.replaceAll((_, rows) -> rows.slice(Long.MIN_VALUE, timeMs));
+    routes.replaceAll((_, history) -> history.sliceRoutes(Long.MIN_VALUE, timeMs));
     return RouteBatch.of(updates, timeMs);
   }
 
   /** A rewind removed the stated times after it, so that any update replaces those routes. */
-  private static void addRewoundEntries(DeviceRoutes rows, StatedTable table) {
-    DeviceRoutes latest = rows.slice(Long.MAX_VALUE, Long.MAX_VALUE);
-    for (int row = 0; row < latest.size(); row++) {
-      if (!table.hasEntry(latest.prefixes[row])) {
-        table.putEntry(
-            latest.prefixes[row],
-            new StatedTable.Entry(StatedTable.OLDEST_TIME_MS, latest.nextHops[row]));
+  private static void addRewoundEntries(DeviceHistory history, StatedTable table) {
+    for (RouteRow row : RouteRow.listRows(history.getLatestTable(), List.of())) {
+      if (table.getEntry(row.prefix()).equals(Entry.ABSENT)) {
+        table.putEntry(row.prefix(), new Entry(StatedTable.OLDEST_TIME_MS, row.nextHops()));
       }
     }
   }
 
   /** The first release applied each update at its stated time, and stored no other time. */
-  private static void addMissingEntries(DeviceRoutes rows, long retainedFromMs, StatedTable table) {
-    for (int row = rows.size() - 1; row >= 0; row--) {
-      if (!table.hasEntry(rows.prefixes[row])) {
-        long timeMs = Math.max(retainedFromMs + 1, rows.timesMs[row]);
-        table.putEntry(rows.prefixes[row], new StatedTable.Entry(timeMs, rows.nextHops[row]));
-        if (!rows.nextHops[row].equals(NextHops.WITHDRAWN)) {
+  private static void addMissingEntries(
+      DeviceHistory history, long retainedFromMs, StatedTable table) {
+    for (RouteRow row : RouteRow.listRows(history).reversed()) {
+      if (table.getEntry(row.prefix()).equals(Entry.ABSENT)) {
+        long timeMs = Math.max(retainedFromMs + 1, row.timeMs());
+        table.putEntry(row.prefix(), new Entry(timeMs, row.nextHops()));
+        if (!row.nextHops().equals(NextHops.WITHDRAWN)) {
           table.recordDiscardedBefore(retainedFromMs + 1);
         }
       }

@@ -1,5 +1,9 @@
 package io.waveline.fabric.forwarding;
 
+import io.waveline.fabric.PrefixSet;
+import io.waveline.fabric.routes.PrefixSetCodec;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Prefix;
@@ -22,8 +26,11 @@ import org.jspecify.annotations.Nullable;
  * belong to one thread at a time; the views that it returns may be shared.
  */
 public final class RoutingHistory {
-  /** See {@link ReleasedHistoryFormats} for the earlier versions. */
-  private static final int VERSION = 5;
+  /** A prefix that no other table shares is a node of its group, of its table and of its entry. */
+  private static final long MAX_PREFIX_BYTES = 3 * PrefixSetCodec.NODE_BYTES;
+
+  /** The number of tries in which a step replaces a path: two groups, and their stated entry. */
+  private static final long CHANGED_TRIE_COUNT = 3;
 
   private final Map<String, RouteSlot> slotByDeviceName = new HashMap<>();
   private final List<RouteSlot> slots = new ArrayList<>();
@@ -35,7 +42,6 @@ public final class RoutingHistory {
   private long maxHeapBytes;
   private long retainedFromMs = Long.MIN_VALUE;
   private @Nullable ViewCompiler compiler;
-  private boolean isParallel;
 
   /** The routes of one device. The compiler reads them without a lookup by name. */
   static final class RouteSlot {
@@ -54,48 +60,39 @@ public final class RoutingHistory {
     }
   }
 
-  /** Returns an empty history that compiles each topology's first view on the common pool. */
-  public static RoutingHistory createParallel() {
-    RoutingHistory history = new RoutingHistory();
-    history.isParallel = true;
-    return history;
-  }
-
-  /** A decoded history, and the routes that it still lacks, if any. */
-  record Parts(RoutingHistory history, @Nullable EncodedRoutes routes) {
-    private RoutingHistory decodeRoutes() {
-      if (routes != null) {
-        history.setRoutes(routes.readAllRoutes());
-      }
-      history.maxHeapBytes = history.estimateHeapBytes();
-      return history;
-    }
-  }
-
   public static RoutingHistory decode(byte[] encoded) {
-    return decodeParts(encoded, /* keepsFeed= */ true).decodeRoutes();
+    RoutingHistory history = decodeHistory(encoded, /* keepsFeed= */ true);
+    history.estimateHeapBytes();
+    return history;
   }
 
   /** Like {@link #decode} in half of the heap, for a history that gets no updates. */
   public static RoutingHistory decodeForViews(byte[] encoded) {
-    return decodeParts(encoded, /* keepsFeed= */ false).decodeRoutes();
+    return decodeHistory(encoded, /* keepsFeed= */ false);
   }
 
-  static Parts decodeParts(byte[] encoded, boolean keepsFeed) {
+  private static RoutingHistory decodeHistory(byte[] encoded, boolean keepsFeed) {
     BinaryReader reader = new BinaryReader(encoded);
-    int version = reader.readVersion("routing history", 1, VERSION);
+    int version = reader.readVersion("routing history", 1, HistorySnapshot.VERSION);
     RoutingHistory history = new RoutingHistory();
     history.stated.advanceWatermark(reader.readLong());
     history.retainedFromMs = reader.readLong();
-    EncodedRoutes encodedRoutes = new EncodedRoutes(reader);
-    if (version < VERSION) {
-      Map<String, DeviceRoutes> routes = encodedRoutes.readAllRoutes();
-      ReleasedHistoryFormats.readStatedRoutes(
+    if (version == HistorySnapshot.VERSION) {
+      GroupedEncoding.Decoder decoder = new GroupedEncoding.Decoder(reader);
+      for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+        history.getSlot(reader.readString()).routes = decoder.readHistory();
+      }
+      history.stated.restoreFrom(reader, decoder, keepsFeed);
+    } else if (version == ReleasedHistoryFormats.LATEST_VERSION) {
+      history.setRoutes(ReleasedHistoryFormats.readChanges(reader));
+      ReleasedHistoryFormats.readLatestStatedRoutes(reader, history.stated, keepsFeed);
+    } else {
+      Map<String, DeviceHistory> routes = ReleasedHistoryFormats.readChanges(reader);
+      ReleasedHistoryFormats.readEarlierStatedRoutes(
           reader, version, history.retainedFromMs, routes, history.stated, history.releasedLog);
       history.setRoutes(routes);
-      return new Parts(history, null);
+      return history;
     }
-    history.stated.restoreFrom(reader, keepsFeed);
     history.outages.restoreFrom(reader);
     history.assignments.restoreFrom(reader);
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
@@ -105,27 +102,25 @@ public final class RoutingHistory {
       history.recentRequests.restoreFrom(reader);
     }
     history.assignments.requiresTables = reader.getRemaining() > 0 && reader.readBoolean();
-    return new Parts(history, encodedRoutes);
+    return history;
   }
 
-  private void setRoutes(Map<String, DeviceRoutes> routes) {
-    routes.forEach((name, rows) -> getSlot(name).routes = new DeviceHistory(rows));
+  private void setRoutes(Map<String, DeviceHistory> routes) {
+    routes.forEach((name, history) -> getSlot(name).routes = history);
   }
 
-  /** Returns an uncompressed snapshot. */
+  /** Returns an uncompressed snapshot in the present format. */
   public byte[] encode() {
-    slots.sort(Comparator.comparing(slot -> slot.deviceName));
-    EncodedRoutes routes = new EncodedRoutes();
-    slots.forEach(slot -> routes.addRoutes(slot.deviceName, slot.routes.joinAllSegments()));
-    return encodeWithRoutes(routes);
+    return createSnapshot().encode(/* isGrouped= */ true);
   }
 
-  /** Requires that the slots are in the order of their names. */
-  byte[] encodeWithRoutes(EncodedRoutes routes) {
-    BinaryWriter writer =
-        new BinaryWriter().writeByte(VERSION).writeLong(getWatermarkMs()).writeLong(retainedFromMs);
-    routes.writeTo(writer);
-    stated.writeTo(writer);
+  public HistorySnapshot createSnapshot() {
+    slots.sort(Comparator.comparing(slot -> slot.deviceName));
+    SortedMap<String, DeviceHistory> routes = new TreeMap<>();
+    slots.stream()
+        .filter(slot -> !slot.routes.isEmpty())
+        .forEach(slot -> routes.put(slot.deviceName, slot.routes));
+    BinaryWriter writer = new BinaryWriter();
     outages.writeTo(writer);
     assignments.writeTo(writer);
     writer.writeList(
@@ -138,7 +133,7 @@ public final class RoutingHistory {
         });
     recentRequests.writeTo(writer);
     writer.writeBoolean(assignments.requiresTables);
-    return writer.toByteArray();
+    return new HistorySnapshot(retainedFromMs, routes, stated.createCopy(), writer.toByteArray());
   }
 
   public void apply(RouteBatch batch) {
@@ -153,7 +148,8 @@ public final class RoutingHistory {
    * force. Marks of regions must have been expanded to their switches.
    */
   public void addUpdates(RouteBatch batch) {
-    maxHeapBytes += batch.getColumns().estimateHeapBytes();
+    RouteColumns columns = batch.getColumns();
+    maxHeapBytes += columns.estimateHeapBytes() + MAX_PREFIX_BYTES * columns.countPrefixes();
     boolean mayBeRepeat = recentRequests.recordRequest(batch.getRequestDigest());
     RouteBatch converted = releasedLog.convertBatch(batch);
     stated.addUpdates(
@@ -256,7 +252,7 @@ public final class RoutingHistory {
     stated.rewindWatermark(timeMs);
     recentRequests.clear();
     for (RouteSlot slot : slots) {
-      slot.routes = new DeviceHistory(slot.routes.joinAllSegments().limitTimes(timeMs + 1));
+      slot.routes = slot.routes.limitTimes(timeMs + 1);
       slot.replaceSpans(spans -> spans.limitTimes(timeMs + 1));
     }
     outages.limitTimes(timeMs + 1);
@@ -280,7 +276,7 @@ public final class RoutingHistory {
     if (boundMs > retainedFromMs) {
       retainedFromMs = boundMs;
       for (RouteSlot slot : slots) {
-        slot.routes = slot.routes.discardRoutesBefore(boundMs);
+        slot.routes = slot.routes.discardChangesThrough(boundMs);
         slot.replaceSpans(spans -> spans.slice(boundMs, Long.MAX_VALUE));
       }
       outages.discardBefore(boundMs);
@@ -295,16 +291,13 @@ public final class RoutingHistory {
     return maxHeapBytes;
   }
 
-  /** Returns the heap that this history needs while it is encoded. It reads all rows. */
+  /** Returns the heap that this history needs while it is encoded. It reads all sets. */
   public long estimateHeapBytes() {
     HeapEstimate estimate = new HeapEstimate();
     stated.addTo(estimate);
     for (RouteSlot slot : slots) {
       estimate.addDevice(slot.deviceName);
-      DeviceRoutes routes = slot.routes.joinAllSegments();
-      for (int row = 0; row < routes.size(); row++) {
-        estimate.addRoute(routes.prefixes[row], routes.nextHops[row]);
-      }
+      slot.routes.addTo(estimate);
     }
     maxHeapBytes = estimate.getByteCount() + estimatePendingBytes();
     return maxHeapBytes;
@@ -325,22 +318,22 @@ public final class RoutingHistory {
         .forEach(estimate::addDevice);
     RouteColumns columns = batch.getColumns();
     for (int row = 0; row < columns.size(); row++) {
-      Prefix prefix = columns.prefixes.get(row).getFirst();
+      PrefixSet prefixes = columns.prefixes.get(row);
       NextHops nextHops = columns.nextHops.get(row);
       if (columns.getKind(row) == RouteUpdate.Kind.ROUTE
           && !stated.isRepeat(
-              columns.deviceNames.get(row), prefix, columns.getStatedTimeMs(row), nextHops)) {
-        estimate.addRoute(prefix, nextHops);
-        estimate.addEntry(prefix);
+              columns.deviceNames.get(row), prefixes, columns.getStatedTimeMs(row), nextHops)) {
+        estimate.addRow(prefixes, nextHops);
+        estimate.addEntry(prefixes.getFirst());
       }
     }
     return estimate.getByteCount();
   }
 
-  /** Counts the retained routes that a later change has replaced. */
+  /** Counts the retained changes that replace routes. That of a next-hop group counts once. */
   public long countReplacedRoutes() {
     return slots.stream()
-        .mapToLong(slot -> slot.routes.joinAllSegments().countReplacedRows())
+        .mapToLong(slot -> slot.routes.countReplacements())
         .sum();
   }
 
@@ -350,8 +343,8 @@ public final class RoutingHistory {
   }
 
   /**
-   * Returns the routes from {@code fromMs} to {@code toMs} inclusive. Only the devices whose routes
-   * in that span differ from the previous call's are compiled again.
+   * Returns the routes from {@code fromMs} to {@code toMs} inclusive. Only the runs that a change
+   * affects which is in this span or the previous call's, but not in both, are compiled again.
    *
    * @throws IllegalArgumentException if the span is not within the retained history
    */
@@ -362,17 +355,19 @@ public final class RoutingHistory {
               .formatted(fromMs, toMs, retainedFromMs, getWatermarkMs()));
     }
     if (compiler == null || !compiler.getTopology().equals(topology)) {
-      compiler = new ViewCompiler(topology, this::getSlot, this::findUnknownSpans, isParallel);
+      compiler = new ViewCompiler(topology, this::getSlot, this::findUnknownSpans);
     }
     return compiler.compileView(fromMs, toMs);
   }
 
   private void recordChanges(String deviceName, DeviceChanges changes) {
     RouteSlot slot = getSlot(deviceName);
-    List<DeviceChanges.Route> routes = changes.sortRoutes();
-    if (!routes.isEmpty()) {
-      slot.routes = slot.routes.mergeChanges(routes, getWatermarkMs());
-    }
+    List<DeviceChanges.Step> steps = changes.listSteps();
+    slot.routes = slot.routes.applySteps(steps);
+    int trieDepth =
+        Integer.SIZE
+            - Integer.numberOfLeadingZeros(slot.routes.getLatestTable().getPrefixes().size());
+    maxHeapBytes += steps.size() * CHANGED_TRIE_COUNT * trieDepth * PrefixSetCodec.NODE_BYTES;
     changes.applyFlagsTo(slot);
   }
 

@@ -131,6 +131,11 @@ public final class RoutingView {
         || usedLinks.getRoutedLinks().get(topology.getBundles().getLeader(directedLink));
   }
 
+  /** Returns the links that are not {@link #isRouted} in some direction. */
+  public BitSet findUnroutedLinks() {
+    return (BitSet) usedLinks.getUnroutedLinks().clone();
+  }
+
   /** Returns whether a path between two hosts includes the switch {@code device} at toMs. */
   public boolean isOnAnyPath(int device) {
     return forwarding.classes().getAttachedClasses(device).length > 0
@@ -213,7 +218,7 @@ public final class RoutingView {
   /** Returns whether a route of the switch at toMs lists only its possible members. */
   public boolean hasUnknownRoute(int device) {
     return !topology.isHost(device)
-        && forwarding.tables()[device].isRouted(GroupTimeline.AMBIGUOUS);
+        && usedLinks.hasUnknownRoute(device);
   }
 
   /**

@@ -1,21 +1,16 @@
 package io.waveline.fabric.forwarding;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 
 /** Operations on ascending arrays of distinct values. */
 public final class SortedArrays {
-  private static final long[] EMPTY = {};
-
   private SortedArrays() {}
 
   public static int countAtMost(long[] sorted, long value) {
-    return findUpperBound(sorted, 0, sorted.length, value);
-  }
-
-  /** Returns the first index from {@code start} with an element above value, or {@code end}. */
-  static int findUpperBound(long[] sorted, int start, int end, long value) {
-    int index = Arrays.binarySearch(sorted, start, end, value);
+    int index = Arrays.binarySearch(sorted, value);
     return index >= 0 ? index + 1 : ~index;
   }
 
@@ -30,10 +25,23 @@ public final class SortedArrays {
     return index;
   }
 
+  /** Returns the first index from {@code start} that satisfies a monotonic predicate, or end. */
+  static int findFirst(int start, int end, IntPredicate predicate) {
+    while (start < end) {
+      int middle = (start + end) >>> 1;
+      if (predicate.test(middle)) {
+        end = middle;
+      } else {
+        start = middle + 1;
+      }
+    }
+    return start;
+  }
+
   /** Returns the distinct {@code values} other than {@code excluded}, in ascending order. */
   public static long[] sortDistinct(long[] values, long excluded) {
     if (values.length == 0) {
-      return EMPTY;
+      return LongArrays.EMPTY_ARRAY;
     }
     LongOpenHashSet distinct = new LongOpenHashSet(2);
     long previous = excluded;
@@ -43,7 +51,7 @@ public final class SortedArrays {
         previous = value;
       }
     }
-    long[] sorted = distinct.isEmpty() ? EMPTY : distinct.toLongArray();
+    long[] sorted = distinct.isEmpty() ? LongArrays.EMPTY_ARRAY : distinct.toLongArray();
     Arrays.sort(sorted);
     return sorted;
   }

@@ -30,6 +30,11 @@ final class StatedRoutes {
   private static final long WITHDRAWAL_RETENTION_MS = 3_600_000;
   private static final long WITHDRAWAL_CHECK_PERIOD_MS = 600_000;
 
+  /** See {@link StatedTable#mergeTimes}. The delay exceeds the span that a writer restates. */
+  private static final long MERGE_DELAY_MS = 300_000;
+
+  private static final long MERGE_PERIOD_MS = 60_000;
+
   final PendingUpdates pendingUpdates = new PendingUpdates();
   long nextWithdrawalCheckMs = WITHDRAWAL_RETENTION_MS;
 
@@ -37,6 +42,7 @@ final class StatedRoutes {
   private final StatedTable.@Nullable Entry[] entryCache = new StatedTable.Entry[4096];
   private final BiConsumer<String, DeviceChanges> listener;
   private long watermarkMs = Long.MIN_VALUE;
+  private long mergedThroughMs;
 
   /** {@code listener} gets each device's changes before the watermark passes them. */
   StatedRoutes(BiConsumer<String, DeviceChanges> listener) {
@@ -48,7 +54,7 @@ final class StatedRoutes {
   }
 
   StatedTable getTable(String deviceName) {
-    return tables.computeIfAbsent(deviceName, _ -> new StatedTable(entryCache));
+    return tables.computeIfAbsent(deviceName, _ -> new StatedTable(new StatedEntries(entryCache)));
   }
 
   List<String> listDeviceNames() {
@@ -61,8 +67,9 @@ final class StatedRoutes {
    */
   void addUpdates(RouteBatch batch) {
     discardWithdrawals();
+    mergeTimes();
     pendingUpdates.removeSuperseded(batch);
-    pendingUpdates.addBatch(batch.expandPrefixes());
+    pendingUpdates.addBatch(batch);
     applyPendingUpdates(watermarkMs + 1);
   }
 
@@ -78,67 +85,75 @@ final class StatedRoutes {
   void rewindWatermark(long timeMs) {
     applyPendingUpdates(Long.MAX_VALUE);
     nextWithdrawalCheckMs = WITHDRAWAL_RETENTION_MS;
+    mergedThroughMs = 0;
     watermarkMs = timeMs;
     tables.values().forEach(table -> table.forgetTimesAfter(timeMs));
   }
 
   void addTo(HeapEstimate estimate) {
-    tables.values().forEach(table -> table.addTo(estimate));
+    tables.values().forEach(table -> table.entries.addTo(estimate));
   }
 
-  boolean isRepeat(String deviceName, Prefix prefix, long statedTimeMs, NextHops nextHops) {
+  /** Returns the heap of the tables and of the pending updates. It reads all their sets. */
+  long estimateHeapBytes() {
+    HeapEstimate estimate = new HeapEstimate();
+    tables.keySet().forEach(estimate::addDevice);
+    addTo(estimate);
+    return estimate.getByteCount() + pendingUpdates.estimateHeapBytes();
+  }
+
+  /** Returns a copy that is only read. */
+  StatedRoutes createCopy() {
+    StatedRoutes copy = new StatedRoutes((_, _) -> {});
+    tables.forEach((name, table) -> copy.tables.put(name, table.createCopy()));
+    copy.pendingUpdates.addAll(pendingUpdates);
+    copy.nextWithdrawalCheckMs = nextWithdrawalCheckMs;
+    copy.watermarkMs = watermarkMs;
+    copy.mergedThroughMs = mergedThroughMs;
+    return copy;
+  }
+
+  boolean isRepeat(String deviceName, PrefixSet prefixes, long statedTimeMs, NextHops nextHops) {
     StatedTable table = tables.get(deviceName);
-    return table != null && table.isRepeat(prefix, statedTimeMs, nextHops);
+    return table != null && table.isRepeat(prefixes, statedTimeMs, nextHops);
   }
 
   /** Writes everything but the watermark. */
-  void writeTo(BinaryWriter writer) {
-    RouteColumns entries = RouteColumns.createSequential();
-    RouteColumns ties = RouteColumns.createSequential();
-    List<String> deviceNames = listDeviceNames();
-    for (String name : deviceNames) {
-      getTable(name)
-          .forEachEntry(
-              (prefix, entry) -> {
-                entries.add(entry.statedTimeMs(), name, PrefixSet.of(prefix), entry.nextHops());
-                if (entry.hasTie()) {
-                  ties.add(entry.tieWatermarkMs(), name, PrefixSet.of(prefix), NextHops.WITHDRAWN);
-                }
-              });
+  void writeTo(BinaryWriter writer, GroupedEncoding.Encoder encoder) {
+    writer.writeList(
+        listDeviceNames(),
+        (name, _) -> {
+          getTable(name).writeMergeState(writer.writeString(name));
+          encoder.writeEntries(getTable(name).entries);
+        });
+    writeMarks(writer.writeLong(mergedThroughMs));
+  }
+
+  /** Without {@code keepsEntries}, the result must get no updates. */
+  void restoreFrom(BinaryReader reader, GroupedEncoding.Decoder decoder, boolean keepsEntries) {
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      StatedTable table = getTable(reader.readString());
+      table.readMergeState(reader);
+      decoder.readEntries(table.entries, keepsEntries);
     }
-    entries.writeTo(writer);
-    ties.writeTo(writer);
-    writer.writeList(deviceNames, (name, _) -> getTable(name).writeMarks(writer.writeString(name)));
+    mergedThroughMs = reader.readLong();
+    readMarks(reader);
+  }
+
+  /** Writes what follows the entries, from version 5 of the history on. */
+  void writeMarks(BinaryWriter writer) {
+    writer.writeList(
+        listDeviceNames(), (name, _) -> getTable(name).writeMarks(writer.writeString(name)));
     pendingUpdates.writeTo(writer);
     writer.writeLong(nextWithdrawalCheckMs);
   }
 
-  /** Without {@code keepsEntries}, the result must get no updates. */
-  void restoreFrom(BinaryReader reader, boolean keepsEntries) {
-    RouteColumns entries = RouteColumns.readSequential(reader);
-    for (int row = 0; keepsEntries && row < entries.size(); row++) {
-      getTable(entries.deviceNames.get(row))
-          .putEntry(
-              entries.prefixes.get(row).getFirst(),
-              new StatedTable.Entry(entries.timesMs.get(row), entries.nextHops.get(row)));
-    }
-    readTies(reader);
+  void readMarks(BinaryReader reader) {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       getTable(reader.readString()).readMarks(reader);
     }
     pendingUpdates.restoreFrom(reader);
     nextWithdrawalCheckMs = reader.readLong();
-  }
-
-  void readTies(BinaryReader reader) {
-    RouteColumns ties = RouteColumns.readSequential(reader);
-    for (int row = 0; row < ties.size(); row++) {
-      StatedTable table = getTable(ties.deviceNames.get(row));
-      StatedTable.Entry entry = table.getEntry(ties.prefixes.get(row).getFirst());
-      table.putEntry(
-          ties.prefixes.get(row).getFirst(),
-          new StatedTable.Entry(entry.statedTimeMs(), entry.nextHops(), ties.timesMs.get(row)));
-    }
   }
 
   private void applyPendingUpdates(long throughMs) {
@@ -186,6 +201,16 @@ final class StatedRoutes {
         }
       }
       listener.accept(deviceNames.get(code), changes);
+    }
+  }
+
+  /** Like {@link #discardWithdrawals}, it runs only when a batch is added. */
+  private void mergeTimes() {
+    long throughMs =
+        (Math.max(0, watermarkMs) - MERGE_DELAY_MS) / MERGE_PERIOD_MS * MERGE_PERIOD_MS;
+    if (throughMs > mergedThroughMs) {
+      mergedThroughMs = throughMs;
+      tables.values().forEach(table -> table.mergeTimes(throughMs));
     }
   }
 

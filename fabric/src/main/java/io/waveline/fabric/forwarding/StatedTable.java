@@ -1,5 +1,6 @@
 package io.waveline.fabric.forwarding;
 
+import io.waveline.fabric.PrefixSet;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Prefix;
@@ -35,6 +36,9 @@ final class StatedTable {
   /** The time of the unknown span of a {@link Kind#AWAIT_TABLE}. Any other mark is later. */
   private static final long AWAITED_TIME_MS = Long.MIN_VALUE + 2;
 
+  /** A route with this many prefixes lets the device's stated times be merged. */
+  private static final int MIN_MERGING_PREFIX_COUNT = 256;
+
   /**
    * A route or a withdrawal.
    *
@@ -42,6 +46,9 @@ final class StatedTable {
    *     batch. A feed's watermarks never decrease, so they order such updates
    */
   record Entry(long statedTimeMs, NextHops nextHops, long tieWatermarkMs) {
+    /** Stands for no entry: a withdrawal that any update replaces. */
+    static final Entry ABSENT = new Entry(NO_TIME, NextHops.WITHDRAWN);
+
     Entry(long statedTimeMs, NextHops nextHops) {
       this(statedTimeMs, nextHops, NO_TIME);
     }
@@ -55,10 +62,7 @@ final class StatedTable {
     }
   }
 
-  private final Object2ObjectOpenHashMap<Prefix, Entry> entries = new Object2ObjectOpenHashMap<>(0);
-
-  /** Recent entries by hash. Many prefixes and devices have equal ones, and then share them. */
-  private final @Nullable Entry[] entryCache;
+  final StatedEntries entries;
 
   private long snapshotTimeMs = NO_TIME;
 
@@ -74,8 +78,14 @@ final class StatedTable {
   /** Every discarded withdrawal was stated before this time. */
   private long discardedBeforeMs = NO_TIME;
 
-  StatedTable(@Nullable Entry[] entryCache) {
-    this.entryCache = entryCache;
+  /** See {@link #mergeTimes}. It depends on the batches alone, and no released one sets it. */
+  private boolean mayMergeTimes;
+
+  /** The stated times after the snapshot and up to this one are only upper bounds. */
+  private long mergedThroughMs = NO_TIME;
+
+  StatedTable(StatedEntries entries) {
+    this.entries = entries;
   }
 
   /** Applies one update, which takes effect at {@code timeMs}. */
@@ -89,8 +99,8 @@ final class StatedTable {
         if (isReset) {
           markEntriesUnknown(timeMs, changes);
         }
-        applyRoute(
-            columns.prefixes.get(row).getFirst(),
+        applyRoutes(
+            columns.prefixes.get(row),
             new Entry(statedTimeMs, columns.nextHops.get(row), batchWatermarkMs),
             timeMs,
             changes);
@@ -106,6 +116,7 @@ final class StatedTable {
         }
       }
       case FIRST_ROUTES -> {}
+      case MERGED_TIMES -> mergedThroughMs = Math.max(mergedThroughMs, statedTimeMs);
       case SWEEP -> {
         unknownTimeMs = unknownTimeMs == AWAITED_TIME_MS ? NO_TIME : unknownTimeMs;
         removeEntries(entry -> entry.statedTimeMs() == STALE_TIME_MS, timeMs, changes);
@@ -119,27 +130,32 @@ final class StatedTable {
   }
 
   StatedTable createCopy() {
-    StatedTable copy = new StatedTable(entryCache);
-    copy.entries.putAll(entries);
-    BinaryWriter marks = new BinaryWriter();
-    writeMarks(marks);
-    copy.readMarks(new BinaryReader(marks.toByteArray()));
+    StatedTable copy = new StatedTable(entries.createCopy());
+    copy.snapshotTimeMs = snapshotTimeMs;
+    copy.unknownTimeMs = unknownTimeMs;
+    copy.isReset = isReset;
+    copy.isOrderVerified = isOrderVerified;
+    copy.discardedBeforeMs = discardedBeforeMs;
+    copy.mayMergeTimes = mayMergeTimes;
+    copy.mergedThroughMs = mergedThroughMs;
     return copy;
   }
 
   /** Keeps known only what holds whether this table or {@code alternative} is the right one. */
   void markDifferencesUnknown(StatedTable alternative, long timeMs, DeviceChanges changes) {
-    Set<Prefix> prefixes = new TreeSet<>(entries.keySet());
-    prefixes.addAll(alternative.entries.keySet());
-    for (Prefix prefix : prefixes) {
-      Entry current = getEntry(prefix);
-      Entry other = alternative.getEntry(prefix);
-      if (!current.nextHops().equals(other.nextHops())) {
-        NextHops members = current.nextHops().toUnknownWith(other.nextHops());
-        if (!members.equals(current.nextHops())) {
-          changes.addRoute(prefix, timeMs, members);
-          long statedTimeMs = Math.max(current.statedTimeMs(), other.statedTimeMs());
-          putEntry(prefix, new Entry(statedTimeMs, members, current.tieWatermarkMs()));
+    PrefixSet prefixes = selectPrefixes(_ -> true).unite(alternative.selectPrefixes(_ -> true));
+    for (Map.Entry<Entry, PrefixSet> otherPart : alternative.entries.selectEntries(prefixes)) {
+      Entry other = otherPart.getKey();
+      for (Map.Entry<Entry, PrefixSet> part : entries.selectEntries(otherPart.getValue())) {
+        Entry current = part.getKey();
+        if (!current.nextHops().equals(other.nextHops())) {
+          NextHops members = current.nextHops().toUnknownWith(other.nextHops());
+          if (!members.equals(current.nextHops())) {
+            changes.addRoutes(part.getValue(), timeMs, members);
+            long statedTimeMs = Math.max(current.statedTimeMs(), other.statedTimeMs());
+            entries.putEntries(
+                part.getValue(), new Entry(statedTimeMs, members, current.tieWatermarkMs()));
+          }
         }
       }
     }
@@ -166,11 +182,21 @@ final class StatedTable {
           RouteUpdate.createMark(Kind.ORDER_VERIFIED, snapshotTimeMs, deviceName)
               .withTimeMs(timeMs));
     }
-    forEachEntry(
-        (prefix, entry) ->
-            output.accept(
-                new RouteUpdate(
-                    timeMs, deviceName, prefix, entry.nextHops().ifindexes, entry.statedTimeMs())));
+    for (Map.Entry<Entry, PrefixSet> part : entries.listEntries()) {
+      Entry entry = part.getKey();
+      output.accept(
+          new RouteUpdate(
+              timeMs,
+              deviceName,
+              part.getValue(),
+              entry.nextHops().ifindexes,
+              entry.statedTimeMs()));
+    }
+    if (mergedThroughMs > snapshotTimeMs) {
+      output.accept(
+          RouteUpdate.createMark(Kind.MERGED_TIMES, mergedThroughMs, deviceName)
+              .withTimeMs(timeMs));
+    }
     if (unknownTimeMs != NO_TIME) {
       output.accept(
           RouteUpdate.createMark(Kind.UNKNOWN, unknownTimeMs, deviceName).withTimeMs(timeMs));
@@ -179,8 +205,8 @@ final class StatedTable {
 
   /** Lets any update replace what was stated after {@code timeMs}. */
   void forgetTimesAfter(long timeMs) {
-    entries.replaceAll(
-        (_, entry) ->
+    entries.replaceEntries(
+        entry ->
             new Entry(
                 entry.statedTimeMs() > timeMs ? OLDEST_TIME_MS : entry.statedTimeMs(),
                 entry.nextHops(),
@@ -188,14 +214,40 @@ final class StatedTable {
     snapshotTimeMs = snapshotTimeMs > timeMs ? OLDEST_TIME_MS : snapshotTimeMs;
     unknownTimeMs = unknownTimeMs > timeMs ? OLDEST_TIME_MS : unknownTimeMs;
     discardedBeforeMs = Math.min(discardedBeforeMs, timeMs + 1);
+    mergedThroughMs = Math.min(mergedThroughMs, timeMs);
+  }
+
+  /**
+   * Gives the changes that were stated up to {@code throughMs} that time, so that those with equal
+   * next hops become one set again. Otherwise a large table would get an entry for each prefix, as
+   * one link after the other fails. An older line that differs then makes its route unknown.
+   */
+  void mergeTimes(long throughMs) {
+    if (!mayMergeTimes) {
+      return;
+    }
+    long exactThroughMs = Math.max(snapshotTimeMs, OLDEST_TIME_MS);
+    PrefixMap.Builder<NextHops> merged = new PrefixMap.Builder<>();
+    boolean hasNewChange = false;
+    for (Map.Entry<Entry, PrefixSet> part : entries.listEntries()) {
+      long statedTimeMs = part.getKey().statedTimeMs();
+      if (exactThroughMs < statedTimeMs && statedTimeMs <= throughMs) {
+        merged.put(part.getValue(), part.getKey().nextHops());
+        hasNewChange |= statedTimeMs > mergedThroughMs;
+      }
+    }
+    if (hasNewChange) {
+      mergedThroughMs = throughMs;
+      merged
+          .build()
+          .forEachGroup(
+              (nextHops, prefixes) -> entries.putEntries(prefixes, new Entry(throughMs, nextHops)));
+    }
   }
 
   /** Returns the sorted prefixes that have had no update since a restore or a reset. */
   List<Prefix> listStalePrefixes() {
-    return entries.keySet().stream()
-        .filter(prefix -> getEntry(prefix).statedTimeMs() == STALE_TIME_MS)
-        .sorted()
-        .toList();
+    return selectPrefixes(entry -> entry.statedTimeMs() == STALE_TIME_MS).toList();
   }
 
   /** Ends a reset, and leaves the entries known but not stated since. */
@@ -204,22 +256,26 @@ final class StatedTable {
   }
 
   void confirmStaleEntries() {
-    listStalePrefixes()
-        .forEach(
-            prefix -> putEntry(prefix, new Entry(OLDEST_TIME_MS, getEntry(prefix).nextHops())));
+    entries.replaceEntries(
+        entry ->
+            entry.statedTimeMs() == STALE_TIME_MS
+                ? new Entry(OLDEST_TIME_MS, entry.nextHops())
+                : entry);
   }
 
   long countWithdrawals() {
-    return entries.values().stream().filter(Entry::isWithdrawal).count();
+    return selectPrefixes(Entry::isWithdrawal).size();
   }
 
   void discardWithdrawals(long beforeMs) {
     Predicate<Entry> isDiscarded = entry -> entry.isWithdrawal() && entry.statedTimeMs() < beforeMs;
-    entries.values().stream()
-        .filter(isDiscarded)
-        .forEach(entry -> recordDiscardedBefore(entry.statedTimeMs() + 1));
-    entries.values().removeIf(isDiscarded);
-    entries.trim();
+    entries.forEachEntry(
+        (entry, _) -> {
+          if (isDiscarded.test(entry)) {
+            recordDiscardedBefore(entry.statedTimeMs() + 1);
+          }
+        });
+    entries.removeEntries(isDiscarded);
   }
 
   void recordDiscardedBefore(long timeMs) {
@@ -227,50 +283,34 @@ final class StatedTable {
   }
 
   /** Returns whether a route would add neither an entry nor a change. */
-  boolean isRepeat(Prefix prefix, long statedTimeMs, NextHops nextHops) {
-    Entry entry = entries.get(prefix);
-    return entry == null
-        ? statedTimeMs < snapshotTimeMs
-        : statedTimeMs < entry.statedTimeMs() || nextHops.equals(entry.nextHops());
+  boolean isRepeat(PrefixSet prefixes, long statedTimeMs, NextHops nextHops) {
+    return entries.selectEntries(prefixes).stream()
+        .map(Map.Entry::getKey)
+        .allMatch(
+            entry ->
+                entry.equals(Entry.ABSENT)
+                    ? statedTimeMs < snapshotTimeMs
+                    : statedTimeMs < entry.statedTimeMs() || nextHops.equals(entry.nextHops()));
   }
 
-  /** Returns a withdrawal that any update replaces if {@code prefix} has no entry. */
+  /** Returns {@link Entry#ABSENT} if {@code prefix} has no entry. */
   Entry getEntry(Prefix prefix) {
-    Entry entry = entries.get(prefix);
-    return entry == null ? new Entry(NO_TIME, NextHops.WITHDRAWN) : entry;
+    return entries.getEntry(prefix);
   }
 
-  boolean hasOnlyRoutesOf(Set<Prefix> prefixes) {
-    return entries.keySet().stream()
-        .allMatch(prefix -> prefixes.contains(prefix) || getEntry(prefix).isWithdrawal());
+  boolean hasOnlyRoutesOf(PrefixSet prefixes) {
+    return selectPrefixes(entry -> !entry.isWithdrawal()).subtract(prefixes).isEmpty();
   }
 
   boolean hasEntries() {
     return !entries.isEmpty();
   }
 
-  boolean hasEntry(Prefix prefix) {
-    return entries.containsKey(prefix);
-  }
-
   void putEntry(Prefix prefix, Entry entry) {
-    int index = Math.floorMod(entry.hashCode(), entryCache.length);
-    Entry cached = entryCache[index];
-    Entry shared = cached != null && cached.equals(entry) ? cached : entry;
-    entryCache[index] = shared;
-    entries.put(prefix, shared);
+    entries.putEntries(PrefixSet.of(prefix), entry);
   }
 
-  /** Visits the entries in order of prefix. */
-  void forEachEntry(BiConsumer<Prefix, Entry> consumer) {
-    entries.keySet().stream().sorted().forEach(prefix -> consumer.accept(prefix, getEntry(prefix)));
-  }
-
-  void addTo(HeapEstimate estimate) {
-    entries.keySet().forEach(estimate::addEntry);
-  }
-
-  /** Writes everything but the entries. */
+  /** Writes everything but the entries and {@link #writeMergeState}. */
   void writeMarks(BinaryWriter writer) {
     writer.writeLong(snapshotTimeMs).writeLong(unknownTimeMs).writeLong(discardedBeforeMs);
     writer.writeBoolean(isReset).writeBoolean(isOrderVerified);
@@ -284,20 +324,71 @@ final class StatedTable {
     isOrderVerified = reader.readBoolean();
   }
 
+  void writeMergeState(BinaryWriter writer) {
+    writer.writeBoolean(mayMergeTimes).writeLong(mergedThroughMs);
+  }
+
+  void readMergeState(BinaryReader reader) {
+    mayMergeTimes = reader.readBoolean();
+    mergedThroughMs = reader.readLong();
+  }
+
   boolean isUnknown() {
     return isReset || unknownTimeMs != NO_TIME;
   }
 
+  private PrefixSet selectPrefixes(Predicate<Entry> isSelected) {
+    PrefixMap.Builder<Boolean> selected = new PrefixMap.Builder<>();
+    entries.forEachEntry(
+        (entry, prefixes) -> {
+          if (isSelected.test(entry)) {
+            selected.put(prefixes, true);
+          }
+        });
+    return selected.build().getPrefixes();
+  }
+
   /** {@code update} has the watermark of its batch as its tie watermark. */
-  private void applyRoute(Prefix prefix, Entry update, long timeMs, DeviceChanges changes) {
-    Entry current = getEntry(prefix);
+  private void applyRoutes(PrefixSet prefixes, Entry update, long timeMs, DeviceChanges changes) {
+    if (prefixes.size() == 1) {
+      Entry entry = applyRoute(prefixes, getEntry(prefixes.getFirst()), update, timeMs, changes);
+      if (entry != null) {
+        entries.putEntries(prefixes, entry);
+      }
+      return;
+    }
+    mayMergeTimes |= prefixes.size() >= MIN_MERGING_PREFIX_COUNT;
+    PrefixMap.Builder<Entry> newEntries = new PrefixMap.Builder<>();
+    for (Map.Entry<Entry, PrefixSet> part : entries.selectEntries(prefixes)) {
+      Entry entry = applyRoute(part.getValue(), part.getKey(), update, timeMs, changes);
+      if (entry != null) {
+        newEntries.put(part.getValue(), entry);
+      }
+    }
+    newEntries.build().forEachGroup((entry, changed) -> entries.putEntries(changed, entry));
+  }
+
+  /** Returns the entry that replaces {@code current}, which all {@code prefixes} have, if any. */
+  private @Nullable Entry applyRoute(
+      PrefixSet prefixes, Entry current, Entry update, long timeMs, DeviceChanges changes) {
     long statedTimeMs = update.statedTimeMs();
     boolean isTie = statedTimeMs == current.statedTimeMs();
+    if (Math.max(snapshotTimeMs, OLDEST_TIME_MS) < statedTimeMs
+        && statedTimeMs <= current.statedTimeMs()
+        && current.statedTimeMs() <= mergedThroughMs) {
+      // It is no longer known which of the two was stated later.
+      if (update.nextHops().equals(current.nextHops())) {
+        return null;
+      }
+      NextHops members = current.nextHops().toUnknownWith(update.nextHops());
+      changes.addRoutes(prefixes, timeMs, members);
+      return new Entry(current.statedTimeMs(), members);
+    }
     if (statedTimeMs < Math.max(snapshotTimeMs, current.statedTimeMs())
         || (isTie
             && statedTimeMs != OLDEST_TIME_MS
             && update.tieWatermarkMs() < current.tieWatermarkMs())) {
-      return;
+      return null;
     }
     NextHops nextHops = update.nextHops();
     if (statedTimeMs < discardedBeforeMs
@@ -307,12 +398,10 @@ final class StatedTable {
       nextHops = nextHops.toUnknown();
     }
     if (!nextHops.equals(current.nextHops())) {
-      changes.addRoute(prefix, timeMs, nextHops);
-      putEntry(
-          prefix, new Entry(statedTimeMs, nextHops, isTie ? update.tieWatermarkMs() : NO_TIME));
-    } else if (!isTie) {
-      putEntry(prefix, new Entry(statedTimeMs, current.nextHops()));
+      changes.addRoutes(prefixes, timeMs, nextHops);
+      return new Entry(statedTimeMs, nextHops, isTie ? update.tieWatermarkMs() : NO_TIME);
     }
+    return isTie ? null : new Entry(statedTimeMs, current.nextHops());
   }
 
   private void markUnknown(long statedTimeMs) {
@@ -323,10 +412,15 @@ final class StatedTable {
 
   private void applySnapshot(long statedTimeMs, long timeMs, DeviceChanges changes) {
     if (statedTimeMs >= snapshotTimeMs) {
+      // It is not known which of the merged entries a new snapshot before their time replaces.
+      boolean precedesMergedTimes = snapshotTimeMs < statedTimeMs && statedTimeMs < mergedThroughMs;
       snapshotTimeMs = statedTimeMs;
       isOrderVerified = false;
       isReset = false;
       unknownTimeMs = unknownTimeMs <= statedTimeMs ? NO_TIME : unknownTimeMs;
+      if (precedesMergedTimes) {
+        markUnknown(mergedThroughMs);
+      }
       removeEntries(entry -> entry.statedTimeMs() <= statedTimeMs, timeMs, changes);
     }
   }
@@ -336,12 +430,13 @@ final class StatedTable {
     snapshotTimeMs = NO_TIME;
     unknownTimeMs = NO_TIME;
     discardedBeforeMs = NO_TIME;
-    entries.values().removeIf(Entry::isWithdrawal);
+    mergedThroughMs = NO_TIME;
+    entries.removeEntries(Entry::isWithdrawal);
     isReset = true;
     isOrderVerified = false;
     Map<NextHops, Entry> staleEntries = new HashMap<>();
-    entries.replaceAll(
-        (_, entry) ->
+    entries.replaceEntries(
+        entry ->
             staleEntries.computeIfAbsent(
                 entry.nextHops(), nextHops -> new Entry(STALE_TIME_MS, nextHops)));
   }
@@ -350,23 +445,21 @@ final class StatedTable {
   private void markEntriesUnknown(long timeMs, DeviceChanges changes) {
     isReset = false;
     Map<Entry, Entry> unknownEntries = new HashMap<>();
-    entries.replaceAll(
-        (prefix, entry) -> {
-          Entry unknown =
-              unknownEntries.computeIfAbsent(
-                  entry, _ -> new Entry(entry.statedTimeMs(), entry.nextHops().toUnknown()));
-          changes.addRoute(prefix, timeMs, unknown.nextHops());
-          return unknown;
-        });
+    entries.replaceEntries(
+        entry ->
+            unknownEntries.computeIfAbsent(
+                entry, _ -> new Entry(entry.statedTimeMs(), entry.nextHops().toUnknown())));
+    entries.forEachEntry(
+        (entry, prefixes) -> changes.addRoutes(prefixes, timeMs, entry.nextHops()));
   }
 
   private void removeEntries(Predicate<Entry> isRemoved, long timeMs, DeviceChanges changes) {
-    entries.forEach(
-        (prefix, entry) -> {
+    entries.forEachEntry(
+        (entry, prefixes) -> {
           if (isRemoved.test(entry) && !entry.isWithdrawal()) {
-            changes.addRoute(prefix, timeMs, NextHops.WITHDRAWN);
+            changes.addRoutes(prefixes, timeMs, NextHops.WITHDRAWN);
           }
         });
-    entries.values().removeIf(isRemoved);
+    entries.removeEntries(isRemoved);
   }
 }

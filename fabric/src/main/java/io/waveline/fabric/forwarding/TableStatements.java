@@ -1,5 +1,6 @@
 package io.waveline.fabric.forwarding;
 
+import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
@@ -67,20 +68,18 @@ final class TableStatements {
   /** Returns the {@code candidates} of which every route is replaced, and when that is complete. */
   private static Map<String, Long> findReplacedTables(
       RouteColumns columns, Set<String> candidates, StatedRoutes stated) {
-    Map<String, Set<Prefix>> replacedPrefixes = new HashMap<>();
+    Map<String, PrefixSet> replacedPrefixes = new HashMap<>();
     Map<String, Long> timesMs = new HashMap<>();
     for (int row = 0; row < columns.size(); row++) {
       String name = columns.deviceNames.get(row);
       if (columns.getKind(row) == Kind.ROUTE && candidates.contains(name)) {
-        StatedTable.Entry entry =
-            stated.getTable(name).getEntry(columns.prefixes.get(row).getFirst());
+        for (var part : stated.getTable(name).entries.selectEntries(columns.prefixes.get(row))) {
+        StatedTable.Entry entry = part.getKey();
         if (entry.statedTimeMs() <= columns.getStatedTimeMs(row)
             || entry.nextHops().equals(columns.nextHops.get(row))) {
-          replacedPrefixes
-              .computeIfAbsent(name, _ -> new HashSet<>())
-              .add(columns.prefixes.get(row).getFirst());
+          replacedPrefixes.merge(name, part.getValue(), PrefixSet::unite);
           timesMs.merge(name, columns.timesMs.get(row), Math::max);
-        }
+        }}
       }
     }
     replacedPrefixes.forEach(

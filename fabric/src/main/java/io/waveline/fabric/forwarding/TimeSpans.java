@@ -80,7 +80,7 @@ final class TimeSpans {
     }
     return of(
         LongStream.concat(
-            contains(fromMs) ? LongStream.of(DeviceRoutes.INITIAL_TIME_MS) : LongStream.empty(),
+            contains(fromMs) ? LongStream.of(RouteRow.INITIAL_TIME_MS) : LongStream.empty(),
             streamBounds().filter(timeMs -> fromMs < timeMs && timeMs <= toMs)));
   }
 

@@ -1,5 +1,8 @@
 package io.waveline.fabric.forwarding;
 
+import java.util.Map;
+import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -10,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The directed links that the routes at the end of a view use; a bundle is represented by its
- * leader. Each set is computed on first use, and shared by all views with the same tables.
+ * leader. Each set is computed on first use, and shared by all views with the same routes at their end.
  * Thread-safe.
  */
 final class UsedLinks {
@@ -18,16 +21,38 @@ final class UsedLinks {
   private final DestinationClasses classes;
   private final DeviceTable[] tables;
   private volatile @Nullable BitSet routedLinks;
+  private final BitSet switchesWithUnknownRoute = new BitSet();
+  private volatile @Nullable BitSet unroutedLinks;
   private @Nullable BitSet carryingLinks;
 
   UsedLinks(Topology topology, DestinationClasses classes, DeviceTable[] tables) {
     this.topology = topology;
     this.classes = classes;
     this.tables = tables;
+    for (int device = 0; device < tables.length; device++) {
+      switchesWithUnknownRoute.set(device, tables[device].hasUnknownRoute);
+    }
   }
 
-  boolean hasTables(DestinationClasses otherClasses, DeviceTable[] otherTables) {
-    return classes.equals(otherClasses) && Arrays.equals(tables, otherTables);
+  boolean hasUnknownRoute(int device) {
+    return switchesWithUnknownRoute.get(device);
+  }
+
+  /** Returns the undirected links between switches of which some direction is not routed. */
+  BitSet getUnroutedLinks() {
+    BitSet links = unroutedLinks;
+    if (links == null) {
+      links = new BitSet();
+      BitSet routed = getRoutedLinks();
+      int count = topology.getDirectedLinkCount();
+      for (int link = routed.nextClearBit(0); link < count; link = routed.nextClearBit(link + 1)) {
+        if (!topology.isHostLink(link >> 1) && !routed.get(topology.getBundles().getLeader(link))) {
+          links.set(link >> 1);
+        }
+      }
+      unroutedLinks = links;
+    }
+    return links;
   }
 
   /** Returns the links that are a next hop toward some host. */
@@ -74,11 +99,11 @@ final class UsedLinks {
     while (!queue.isEmpty()) {
       int device = queue.dequeueInt();
       queuedSwitches.clear(device);
-      groupByTimeline(tables[device], forwardedClasses[device])
+      splitByGroup(tables[device], forwardedClasses[device])
           .forEach(
-              (timeline, bounds) -> {
+              (group, bounds) -> {
                 ClassRanges ranges = new ClassRanges(bounds.toIntArray());
-                for (int link : timeline.getLatestGroup()) {
+                for (int link : group) {
                   if (link < 0) {
                     continue;
                   }
@@ -99,10 +124,16 @@ final class UsedLinks {
     return links;
   }
 
-  /** Returns the bounds of the parts of {@code ranges} that each timeline of {@code table} has. */
-  private IdentityHashMap<GroupTimeline, IntArrayList> groupByTimeline(
-      DeviceTable table, ClassRanges ranges) {
-    IdentityHashMap<GroupTimeline, IntArrayList> boundsByTimeline = new IdentityHashMap<>(2);
+  /** Returns the bounds of the parts of {@code ranges} that each latest group of a table has. */
+  private Map<IntList, IntArrayList> splitByGroup(DeviceTable table, ClassRanges ranges) {
+    Map<IntList, IntArrayList> boundsByGroup = new HashMap<>();
+    IntArrayList[] boundsByTimeline = new IntArrayList[table.timelines.length];
+    Arrays.setAll(
+        boundsByTimeline,
+        index ->
+            boundsByGroup.computeIfAbsent(
+                IntArrayList.wrap(table.timelines[index].getLatestGroup()),
+                _ -> new IntArrayList()));
     int[] starts = table.runStarts;
     for (int index = 0; index < ranges.bounds.length; index += 2) {
       int start = ranges.bounds[index];
@@ -111,11 +142,12 @@ final class UsedLinks {
           run < starts.length && starts[run] < end;
           run++) {
         ClassRanges.appendRange(
-            boundsByTimeline.computeIfAbsent(table.timelines[run], _ -> new IntArrayList()),
+            boundsByTimeline[table.layout.timelineIndexes[run]],
             Math.max(start, starts[run]),
             run + 1 < starts.length ? Math.min(end, starts[run + 1]) : end);
       }
     }
-    return boundsByTimeline;
+    boundsByGroup.values().removeIf(IntArrayList::isEmpty);
+    return boundsByGroup;
   }
 }

@@ -1,5 +1,9 @@
 package io.waveline.fabric.forwarding;
 
+import io.waveline.fabric.PrefixSet;
+import java.util.List;
+import java.util.ArrayList;
+import io.waveline.fabric.routes.NextHops;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.EcmpHash;
@@ -24,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * keeps affects only speed: traces and digests depend on the routes in the span alone.
  */
 final class ViewCompiler {
-  private static final int MAX_CACHED_RANGE_COUNT = 1 << 18;
+  private static final int MIN_PARALLEL_SWITCH_COUNT = 1_000;
   private static final long MIN_GARBAGE_BYTES = 1 << 20;
+  private static final long EMPTY_DIGEST = RouteDigest.computeDigest(new PrefixMap<>(), List.of());
 
   private final Topology topology;
   private final BiFunction<RouteSlot, String, TimeSpans> findUnknownSpans;
@@ -33,10 +38,9 @@ final class ViewCompiler {
   private final CompiledSwitch[] switches;
   private final boolean hasCrc32Switch;
   private final EcmpHash[] usableHashes;
-  private final boolean isParallel;
   private final MemberSet[] lagMembers;
-  private final Map<Prefix, Range> rangeByPrefix = new ConcurrentHashMap<>();
   private DestinationClasses classes;
+  private CoverageIndex coverages;
   private FlatTablesBuilder flatBuilder;
   private @Nullable UsedLinks usedLinks;
 
@@ -46,14 +50,20 @@ final class ViewCompiler {
   private static final class CompiledSwitch {
     final RouteSlot slot;
 
-    // The routes and the positions of the span's bounds in them, for which the digest is current.
+    // The history and the span for which the digests and the tables are current.
     DeviceHistory routes = DeviceHistory.EMPTY;
-    long fromVersion;
-    long toVersion;
-    long unknownSpansDigest;
+    long fromMs;
+    long toMs;
 
-    long digest = DeviceRoutes.EMPTY.computeDigest();
+    long routesDigest = EMPTY_DIGEST;
+    DeviceTable knownTable = DeviceTable.EMPTY;
+
+    // Like the previous two, with the spans in which all routes are unknown.
+    long digest = EMPTY_DIGEST;
     DeviceTable table = DeviceTable.EMPTY;
+
+    /** Whether the groups at the end of the span may differ from those of the previous view. */
+    boolean hasNewLatestGroups;
 
     CompiledSwitch(RouteSlot slot) {
       this.slot = slot;
@@ -63,9 +73,7 @@ final class ViewCompiler {
   ViewCompiler(
       Topology topology,
       Function<String, RouteSlot> getSlot,
-      BiFunction<RouteSlot, String, TimeSpans> findUnknownSpans,
-      boolean isParallel) {
-    this.isParallel = isParallel;
+      BiFunction<RouteSlot, String, TimeSpans> findUnknownSpans) {
     this.topology = topology;
     this.findUnknownSpans = findUnknownSpans;
     regions = new String[topology.getSwitchCount()];
@@ -82,6 +90,7 @@ final class ViewCompiler {
     Arrays.setAll(
         lagMembers, lag -> new MemberSet(topology, topology.getBundles().getMembers(lag)));
     classes = new DestinationClasses(topology, /* isPerHost= */ false, Set.of());
+    coverages = new CoverageIndex(classes);
     flatBuilder = FlatTablesBuilder.createEmpty(topology, usableHashes, classes.size());
   }
 
@@ -95,7 +104,8 @@ final class ViewCompiler {
       classes =
           new DestinationClasses(
               topology, /* isPerHost= */ true, findDividingPrefixes(fromMs, toMs));
-      rangeByPrefix.clear();
+      coverages = new CoverageIndex(classes);
+      usedLinks = null;
       Arrays.setAll(switches, device -> new CompiledSwitch(switches[device].slot));
       maxFlatSizeBytes = 0;
     }
@@ -108,15 +118,18 @@ final class ViewCompiler {
     }
     DeviceTable[] tables = new DeviceTable[switches.length];
     long latestFirstRouteMs = Long.MIN_VALUE;
+    boolean hasNewLatestGroups = false;
     BitSet verifiedSwitches = new BitSet();
     BinaryWriter digests = new BinaryWriter(Long.BYTES * switches.length);
     for (int device = 0; device < switches.length; device++) {
       tables[device] = switches[device].table;
+      hasNewLatestGroups |= switches[device].hasNewLatestGroups;
+      switches[device].hasNewLatestGroups = false;
       latestFirstRouteMs = Math.max(latestFirstRouteMs, tables[device].firstRouteMs);
       verifiedSwitches.set(device, switches[device].slot.verifiedSpans.contains(toMs));
       digests.writeLong(switches[device].digest + (verifiedSwitches.get(device) ? 1 : 0));
     }
-    if (usedLinks == null || !usedLinks.hasTables(classes, tables)) {
+    if (usedLinks == null || hasNewLatestGroups) {
       usedLinks = new UsedLinks(topology, classes, tables);
     }
     return new RoutingView(
@@ -135,10 +148,14 @@ final class ViewCompiler {
     if (!topology.hasHostPrefixes()) {
       return Set.of();
     }
-    return Arrays.stream(switches)
-        .map(compiled -> compiled.slot.routes.sliceRoutes(fromMs, toMs))
-        .flatMap(routes -> Arrays.stream(routes.prefixes, 0, routes.size()))
-        .distinct()
+    PrefixSet prefixes = PrefixSet.EMPTY;
+    for (CompiledSwitch compiled : switches) {
+      prefixes = prefixes.unite(compiled.slot.routes.getTable(toMs).getPrefixes());
+      for (RouteChange change : compiled.slot.routes.listChanges(fromMs, toMs)) {
+        prefixes = prefixes.unite(change.prefixes());
+      }
+    }
+    return prefixes.toList().stream()
         .filter(prefix -> HostRange.dividesHost(topology, prefix))
         .collect(Collectors.toSet());
   }
@@ -146,56 +163,76 @@ final class ViewCompiler {
   /** Returns false if a prefix divides a destination class. */
   private boolean updateTables(long fromMs, long toMs) {
     IntStream devices = IntStream.range(0, switches.length);
-    // Until the flat tables are filled, switches share only the ranges.
-    return (isParallel && maxFlatSizeBytes == 0 ? devices.parallel() : devices)
+    // Until the flat tables are filled, switches share only the coverage index.
+    boolean isParallel = maxFlatSizeBytes == 0 && switches.length >= MIN_PARALLEL_SWITCH_COUNT;
+    return (isParallel ? devices.parallel() : devices)
         .allMatch(device -> updateSwitch(device, fromMs, toMs));
   }
 
   private boolean updateSwitch(int device, long fromMs, long toMs) {
     CompiledSwitch compiled = switches[device];
-    DeviceHistory routes = compiled.slot.routes;
-    long fromVersion = routes.findVersion(fromMs);
-    long toVersion = routes.findVersion(toMs);
-    TimeSpans unknownSpans =
-        findUnknownSpans.apply(compiled.slot, regions[device]).slice(fromMs, toMs);
-    long unknownSpansDigest = unknownSpans.mixIntoDigest(0);
-    if (routes.equals(compiled.routes)
-        && unknownSpansDigest == compiled.unknownSpansDigest
-        && fromVersion == compiled.fromVersion
-        && toVersion == compiled.toVersion) {
-      return true;
-    }
-    compiled.routes = routes;
-    compiled.unknownSpansDigest = unknownSpansDigest;
-    compiled.fromVersion = fromVersion;
-    compiled.toVersion = toVersion;
-    return updateTable(device, routes.sliceRoutes(fromMs, toMs), unknownSpans);
-  }
-
-  private boolean updateTable(int device, DeviceRoutes visibleRoutes, TimeSpans unknownSpans) {
-    CompiledSwitch compiled = switches[device];
-    long digest = unknownSpans.mixIntoDigest(visibleRoutes.computeDigest());
-    if (digest == compiled.digest) {
-      return true;
-    }
-    DeviceTable table =
-        new DeviceTableCompiler(topology, classes, device)
-            .compileTable(visibleRoutes, this::findRange);
-    if (table == null) {
+    if (!updateKnownTable(device, fromMs, toMs)) {
       return false;
     }
-    compiled.digest = digest;
-    compiled.table = table.maskSpans(unknownSpans);
-    if (flatBuilder.getSizeBytes() < maxFlatSizeBytes) {
-      flatBuilder.setTable(device, compiled.table);
+    TimeSpans unknownSpans =
+        findUnknownSpans.apply(compiled.slot, regions[device]).slice(fromMs, toMs);
+    long digest = unknownSpans.mixIntoDigest(compiled.routesDigest);
+    if (digest != compiled.digest) {
+      DeviceTable table = compiled.knownTable.maskSpans(unknownSpans);
+      compiled.hasNewLatestGroups |= table.unknownUntilMs != compiled.table.unknownUntilMs;
+      compiled.digest = digest;
+      compiled.table = table;
+      if (flatBuilder.getSizeBytes() < maxFlatSizeBytes) {
+        flatBuilder.setTable(device, table);
+      }
     }
     return true;
   }
 
-  private Range findRange(Prefix prefix) {
-    if (rangeByPrefix.size() >= MAX_CACHED_RANGE_COUNT) {
-      rangeByPrefix.clear();
+  private boolean updateKnownTable(int device, long fromMs, long toMs) {
+    CompiledSwitch compiled = switches[device];
+    DeviceHistory routes = compiled.slot.routes;
+    boolean isPatchable =
+        routes.sharesOriginWith(compiled.routes)
+            && Math.max(fromMs, compiled.fromMs) <= Math.min(toMs, compiled.toMs);
+    List<RouteChange> movedAtStart = List.of();
+    List<RouteChange> movedAtEnd = List.of();
+    if (isPatchable) {
+      // Each history retains the changes of its own span.
+      movedAtStart =
+          fromMs >= compiled.fromMs
+              ? compiled.routes.listChanges(compiled.fromMs, fromMs)
+              : routes.listChanges(fromMs, compiled.fromMs);
+      movedAtEnd =
+          toMs >= compiled.toMs
+              ? routes.listChanges(compiled.toMs, toMs)
+              : compiled.routes.listChanges(toMs, compiled.toMs);
     }
-    return rangeByPrefix.computeIfAbsent(prefix, classes::findRange);
+    compiled.routes = routes;
+    compiled.fromMs = fromMs;
+    compiled.toMs = toMs;
+    if (isPatchable && movedAtStart.isEmpty() && movedAtEnd.isEmpty()) {
+      return true;
+    }
+    PrefixMap<NextHops> finalTable = routes.getTable(toMs);
+    List<RouteChange> changes = routes.listChanges(fromMs, toMs);
+    long digest = RouteDigest.computeDigest(finalTable, changes);
+    if (digest == compiled.routesDigest) {
+      return true;
+    }
+    var compiler = new DeviceTableCompiler(topology, coverages, device, finalTable, changes);
+    List<RouteChange> movedChanges = new ArrayList<>(movedAtStart);
+    movedChanges.addAll(movedAtEnd);
+    DeviceTable table =
+        isPatchable
+            ? compiler.patchTable(compiled.knownTable, movedChanges)
+            : compiler.compileTable();
+    if (table == null) {
+      return false;
+    }
+    compiled.routesDigest = digest;
+    compiled.knownTable = table;
+    compiled.hasNewLatestGroups |= !isPatchable || !movedAtEnd.isEmpty();
+    return true;
   }
 }

@@ -18,8 +18,8 @@ import java.util.function.LongConsumer;
  * node and that of the previous such reference. Nodes are indexed in the order in which they end.
  */
 public final class PrefixSetCodec {
-  /** The heap of one node, with its entry in the intern table or its prefix. */
-  public static final long NODE_BYTES = 112;
+  /** The heap of one node, with its entries in the intern table and in an encoder. */
+  public static final long NODE_BYTES = 144;
 
   private static final int PREFIX_TAG = 0;
   private static final int BRANCH_TAG = 1;

@@ -114,17 +114,29 @@ public final class RouteBatch {
   }
 
   /**
-   * Returns the same updates with one prefix in each row.
+   * Returns the same updates with one prefix in each row, and no {@link Kind#MERGED_TIMES}.
    *
    * @throws IllegalArgumentException unless {@link #canExpandPrefixes}
    */
   public RouteBatch expandPrefixes() {
-    if (!columns.isGrouped()) {
+    return expandPrefixes(_ -> {});
+  }
+
+  /** {@code onAllocation} gets the bytes of heap that each row needs, and may throw. */
+  public RouteBatch expandPrefixes(LongConsumer onAllocation) {
+    if (!hasGroupedRows()) {
       return this;
     }
-    RouteColumns expanded = new RouteColumns();
-    getUpdates().forEach(update -> update.expandPrefixes().forEach(expanded::add));
+    RouteColumns expanded = new RouteColumns(onAllocation);
+    getUpdates().stream()
+        .filter(update -> update.kind() != Kind.MERGED_TIMES)
+        .forEach(update -> update.expandPrefixes().forEach(expanded::add));
     return new RouteBatch(expanded, watermarkMs, requestDigest, format);
+  }
+
+  private boolean hasGroupedRows() {
+    return columns.isGrouped()
+        || listMarks().stream().anyMatch(mark -> mark.kind() == Kind.MERGED_TIMES);
   }
 
   /** Returns whether a row for each prefix is within the limit of a batch. */

@@ -75,7 +75,11 @@ public record RouteUpdate(
      * Stands for a {@link #RESET} and an {@link #AWAIT_TABLE} of each switch of the writer that the
      * batch does not name. The name is empty.
      */
-    RESET_UNNAMED;
+    RESET_UNNAMED,
+    /**
+     * In a takeover: the stated times of the device's routes up to this one are only upper bounds.
+     */
+    MERGED_TIMES;
 
     /** Returns whether this mark follows the first plain lines of a device in a writer's input. */
     public boolean endsFirstRoutes() {
