@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable set of prefixes in their natural order. Thread-safe.
  *
- * <p>It is a Patricia trie over the bits of family, address and length, whose nodes are
- * interned. Sets therefore share every subtree that they have in common, however they were built,
- * and an operation on two sets visits only the paths on which they differ. A set that lacks one of
+ * <p>It is a Patricia trie over the bits of family, address and length, whose nodes are interned.
+ * Sets therefore share every subtree that they have in common, however they were built, and an
+ * operation on two sets visits only the paths on which they differ. A set that lacks one of
  * another's 25,000 prefixes adds about 15 nodes.
  */
 @SuppressWarnings("ReferenceEquality") // Equal sets are one object.

@@ -63,7 +63,8 @@ class GroupedRoutesPropertyTest {
                   "l" + router + "-" + rack, "s" + router, 1 + rack, "s" + rack, 1 + router, 100));
         }
         // With two subnets, a switch has several classes, between which other racks may lie.
-        for (int subnet : List.of(rack, RACK_COUNT + random.nextInt(RACK_COUNT) * RACK_COUNT + rack)) {
+        for (int subnet :
+            List.of(rack, RACK_COUNT + random.nextInt(RACK_COUNT) * RACK_COUNT + rack)) {
           boolean isIpv4 = random.nextInt(4) > 0;
           for (int host = 1; host <= 2; host++) {
             IpAddress address = createAddress(isIpv4, subnet, host);
@@ -145,7 +146,8 @@ class GroupedRoutesPropertyTest {
               .sorted(Comparator.comparingInt(Prefix::length).reversed())
               .toList();
       for (int timeMs = (int) view.getFromMs(); timeMs <= view.getToMs(); timeMs++) {
-        Map<Prefix, int[]> table = tablesByTime.get(timeMs).getOrDefault(topology.getDeviceName(device), Map.of());
+        Map<Prefix, int[]> table =
+            tablesByTime.get(timeMs).getOrDefault(topology.getDeviceName(device), Map.of());
         int[] nextHops =
             matches.stream().filter(table::containsKey).findFirst().map(table::get).orElse(null);
         for (int hash = 0; hash < HASH_COUNT; hash++) {

@@ -89,7 +89,11 @@ class HistorySliceTest {
 
     HistorySlice slice = new HistorySlice(TOPOLOGY, timeMs - 2, timeMs);
     byte[] page =
-        slice.appendRoutes(snapshot, timeMs - 1).appendRoutes(copy, timeMs).finishHistory().encode();
+        slice
+            .appendRoutes(snapshot, timeMs - 1)
+            .appendRoutes(copy, timeMs)
+            .finishHistory()
+            .encode();
 
     assertThat(List.of(page, history.encode(), otherData.getLast()))
         .allMatch(bytes -> bytes.length > 0);

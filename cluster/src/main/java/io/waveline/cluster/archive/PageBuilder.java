@@ -140,9 +140,7 @@ final class PageBuilder {
       HistorySlice slice, long fromMs, RoutingHistory latest, Consumer<ContentHash> onHash) {
     RouteLog.Snapshot snapshot = sources.state.getRoutes().findSnapshot(fromMs);
     if (snapshot == null || latest.getRetainedFromMs() <= fromMs - routeMarginMs) {
-      addBlob(
-          () -> encodeSlice(slice.appendRoutes(latest, Long.MAX_VALUE)),
-          onHash);
+      addBlob(() -> encodeSlice(slice.appendRoutes(latest, Long.MAX_VALUE)), onHash);
       return;
     }
     long untilMs = snapshot.untilWindowMs();

@@ -1,9 +1,9 @@
 package io.waveline.cluster.state;
 
-import io.waveline.fabric.forwarding.HistorySnapshot;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.HistorySnapshot;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.runtime.EventLoop;

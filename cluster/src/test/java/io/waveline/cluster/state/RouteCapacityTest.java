@@ -85,11 +85,11 @@ class RouteCapacityTest {
 
   @Test
   void refusesSmallBatchesOnlyUntilTheirChangesAreDiscarded() {
-    IntStream.range(0, 100).forEach(timeMs -> commitBatch(createBatch("a", 400, timeMs)));
+    IntStream.range(0, 100).forEach(timeMs -> commitBatch(createDistinctRoutes(300, timeMs)));
     assertThat(results).startsWith(CommandResult.ACCEPTED).endsWith(CommandResult.REFUSED);
 
     history.discardBefore(100);
-    commitBatch(createBatch("a", 400, 100));
+    commitBatch(createDistinctRoutes(300, 100));
 
     assertThat(results).endsWith(CommandResult.ACCEPTED);
   }
@@ -193,6 +193,16 @@ class RouteCapacityTest {
       capacity.finishCheck(
           check, RouteCapacity.measureSizes(history, history.getWatermarkMs(), check));
     }
+  }
+
+  /** Each prefix has its own next hop, so no two changes become one. */
+  private static RouteBatch createDistinctRoutes(int routeCount, int timeMs) {
+    List<RouteUpdate> updates = new ArrayList<>();
+    for (RouteUpdate route : createBatch("a", routeCount, timeMs).getUpdates()) {
+      updates.add(
+          new RouteUpdate(timeMs, "a", route.prefixes(), new int[] {timeMs + updates.size()}));
+    }
+    return RouteBatch.of(updates, timeMs);
   }
 
   private static RouteBatch createBatch(String deviceName, int routeCount, int timeMs) {

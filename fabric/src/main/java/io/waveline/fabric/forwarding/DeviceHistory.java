@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 
 /**
  * One device's routes over time, immutable: its latest table, and the changes that led to it. The
@@ -197,11 +196,12 @@ final class DeviceHistory {
     return sliceRoutes(Long.MIN_VALUE, maxTimeMs).applySteps(moved.listSteps());
   }
 
-  /** Counts the changes that replace or withdraw routes. */
-  long countReplacements() {
+  /** Counts the routes that a change has replaced or withdrawn. */
+  long countReplacedRoutes() {
     return listAllChanges().stream()
         .filter(change -> !change.previousHops().equals(NextHops.WITHDRAWN))
-        .count();
+        .mapToLong(change -> change.prefixes().size())
+        .sum();
   }
 
   void addTo(HeapEstimate estimate) {

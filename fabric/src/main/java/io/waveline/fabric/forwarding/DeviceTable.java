@@ -2,12 +2,9 @@ package io.waveline.fabric.forwarding;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * One switch's forwarding over the span of a view, with longest prefix match already resolved: runs
@@ -16,7 +13,10 @@ import java.util.Map;
  */
 public final class DeviceTable {
   static final DeviceTable EMPTY =
-      new DeviceTable(RunLayout.of(new int[] {0}, new int[] {0}), new GroupTimeline[] {GroupTimeline.NO_ROUTE}, new int[0][]);
+      new DeviceTable(
+          RunLayout.of(new int[] {0}, new int[] {0}),
+          new GroupTimeline[] {GroupTimeline.NO_ROUTE},
+          new int[0][]);
 
   /** The first class of each run, starting with 0. */
   public final int[] runStarts;
@@ -72,7 +72,8 @@ public final class DeviceTable {
   }
 
   public GroupTimeline getTimeline(int destinationClass) {
-    return timelines[layout.timelineIndexes[SortedArrays.findFloorIndex(runStarts, destinationClass)]];
+    return timelines[
+        layout.timelineIndexes[SortedArrays.findFloorIndex(runStarts, destinationClass)]];
   }
 
   /** Returns this table with all routes unknown during {@code spans}. */

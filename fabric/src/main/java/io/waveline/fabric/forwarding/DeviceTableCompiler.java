@@ -1,23 +1,18 @@
 package io.waveline.fabric.forwarding;
 
-import io.waveline.fabric.PrefixSet;
-import io.waveline.fabric.forwarding.CoverageIndex.Coverage;
-import java.util.Comparator;
 import io.waveline.fabric.Bundles;
-import io.waveline.fabric.Prefix;
+import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.Topology;
-import io.waveline.fabric.forwarding.DestinationClasses.Range;
+import io.waveline.fabric.forwarding.CoverageIndex.Coverage;
 import io.waveline.fabric.routes.NextHops;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

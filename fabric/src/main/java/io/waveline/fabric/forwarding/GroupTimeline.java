@@ -1,10 +1,10 @@
 package io.waveline.fabric.forwarding;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -156,8 +156,7 @@ public final class GroupTimeline {
   GroupTimeline maskSpans(TimeSpans spans) {
     Builder builder = new Builder();
     LongStream ownTimesMs =
-        LongStream.concat(
-            LongStream.of(RouteRow.INITIAL_TIME_MS), Arrays.stream(changeTimesMs));
+        LongStream.concat(LongStream.of(RouteRow.INITIAL_TIME_MS), Arrays.stream(changeTimesMs));
     for (long timeMs : LongStream.concat(ownTimesMs, spans.streamBounds()).sorted().toArray()) {
       int[] group = groups[findVersion(timeMs)];
       builder.addVersion(timeMs, spans.contains(timeMs) ? createUnknownGroup(group) : group);
@@ -236,7 +235,9 @@ public final class GroupTimeline {
     }
 
     GroupTimeline build() {
-      return new GroupTimeline(changeTimesMs.isEmpty() ? LongArrays.EMPTY_ARRAY : changeTimesMs.toLongArray(), groups.toArray(int[][]::new));
+      return new GroupTimeline(
+          changeTimesMs.isEmpty() ? LongArrays.EMPTY_ARRAY : changeTimesMs.toLongArray(),
+          groups.toArray(int[][]::new));
     }
   }
 }

@@ -1,11 +1,11 @@
 package io.waveline.fabric.forwarding;
 
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import io.waveline.fabric.PrefixSet;
-import io.waveline.fabric.routes.PrefixSetCodec;
 import io.waveline.fabric.Prefix;
+import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.routes.NextHops;
+import io.waveline.fabric.routes.PrefixSetCodec;
 import io.waveline.fabric.routes.RouteColumns;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;

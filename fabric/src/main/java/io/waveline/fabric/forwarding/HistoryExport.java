@@ -1,6 +1,5 @@
 package io.waveline.fabric.forwarding;
 
-import java.util.stream.Collectors;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory.RouteSlot;
 import io.waveline.fabric.routes.NextHops;
@@ -13,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Writes the retained part of a routing history as a route feed that gives the same views. */

@@ -2,10 +2,6 @@ package io.waveline.fabric.forwarding;
 
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory.RouteSlot;
-import java.util.Comparator;
-import java.util.List;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the routes of one topology's switches over a span, from histories that each cover a part

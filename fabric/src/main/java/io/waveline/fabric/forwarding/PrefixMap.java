@@ -160,7 +160,9 @@ final class PrefixMap<V> {
         sorted.sort(null);
         Map<V, List<Prefix>> listsByValue = new HashMap<>();
         for (Prefix prefix : sorted) {
-          listsByValue.computeIfAbsent(singleValues.get(prefix), _ -> new ArrayList<>()).add(prefix);
+          listsByValue
+              .computeIfAbsent(singleValues.get(prefix), _ -> new ArrayList<>())
+              .add(prefix);
         }
         PrefixMap<V> singles = new PrefixMap<>();
         singles.prefixes = PrefixSet.of(sorted);

@@ -1,11 +1,10 @@
 package io.waveline.fabric.forwarding;
 
-import io.waveline.fabric.PrefixSet;
-import io.waveline.common.BinaryWriter;
-import java.util.TreeMap;
-import io.waveline.fabric.forwarding.StatedTable.Entry;
 import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Prefix;
+import io.waveline.fabric.PrefixSet;
+import io.waveline.fabric.forwarding.StatedTable.Entry;
 import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
@@ -13,6 +12,7 @@ import io.waveline.fabric.routes.RouteUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Versions 1 to 5 of an encoded {@link RoutingHistory}, which have a row for each prefix. Version 1

@@ -28,7 +28,8 @@ final class RouteDigest {
     }
     RouteDigest digest = new RouteDigest();
     finalTable.forEachGroup(
-        (nextHops, prefixes) -> digest.addTerm(prefixes.getContentHash(), Long.MAX_VALUE, nextHops));
+        (nextHops, prefixes) ->
+            digest.addTerm(prefixes.getContentHash(), Long.MAX_VALUE, nextHops));
     for (RouteChange change : changes) {
       // The final table and the next hops that each change replaced determine all other versions.
       digest.addTerm(change.prefixes().getContentHash(), change.timeMs(), change.previousHops());

@@ -1,14 +1,11 @@
 package io.waveline.fabric.forwarding;
 
-import io.waveline.fabric.PrefixSet;
-import io.waveline.fabric.routes.PrefixSetCodec;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.fabric.Prefix;
+import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.routes.NextHops;
+import io.waveline.fabric.routes.PrefixSetCodec;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
@@ -17,6 +14,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -330,11 +329,9 @@ public final class RoutingHistory {
     return estimate.getByteCount();
   }
 
-  /** Counts the retained changes that replace routes. That of a next-hop group counts once. */
+  /** Counts the retained routes that a later change has replaced. */
   public long countReplacedRoutes() {
-    return slots.stream()
-        .mapToLong(slot -> slot.routes.countReplacements())
-        .sum();
+    return slots.stream().mapToLong(slot -> slot.routes.countReplacedRoutes()).sum();
   }
 
   /** Returns the earliest {@code fromMs} of a view. */

@@ -217,8 +217,7 @@ public final class RoutingView {
 
   /** Returns whether a route of the switch at toMs lists only its possible members. */
   public boolean hasUnknownRoute(int device) {
-    return !topology.isHost(device)
-        && usedLinks.hasUnknownRoute(device);
+    return !topology.isHost(device) && usedLinks.hasUnknownRoute(device);
   }
 
   /**

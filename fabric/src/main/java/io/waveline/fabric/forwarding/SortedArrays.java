@@ -1,9 +1,9 @@
 package io.waveline.fabric.forwarding;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /** Operations on ascending arrays of distinct values. */
 public final class SortedArrays {

@@ -1,11 +1,11 @@
 package io.waveline.fabric.forwarding;
 
-import java.util.HashMap;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.forwarding.StatedTable.Entry;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -103,7 +103,8 @@ final class StatedEntries {
   List<Map.Entry<Entry, PrefixSet>> listEntries() {
     List<Map.Entry<Entry, PrefixSet>> entries = new ArrayList<>();
     forEachEntry((entry, prefixes) -> entries.add(Map.entry(entry, prefixes)));
-    entries.sort((left, right) -> left.getValue().getFirst().compareTo(right.getValue().getFirst()));
+    entries.sort(
+        (left, right) -> left.getValue().getFirst().compareTo(right.getValue().getFirst()));
     return entries;
   }
 

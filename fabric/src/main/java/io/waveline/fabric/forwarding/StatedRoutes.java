@@ -3,7 +3,6 @@ package io.waveline.fabric.forwarding;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.IndexGroups;
-import io.waveline.fabric.Prefix;
 import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteBatch;

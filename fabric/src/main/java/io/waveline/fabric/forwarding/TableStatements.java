@@ -1,7 +1,6 @@
 package io.waveline.fabric.forwarding;
 
 import io.waveline.fabric.PrefixSet;
-import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
@@ -74,12 +73,13 @@ final class TableStatements {
       String name = columns.deviceNames.get(row);
       if (columns.getKind(row) == Kind.ROUTE && candidates.contains(name)) {
         for (var part : stated.getTable(name).entries.selectEntries(columns.prefixes.get(row))) {
-        StatedTable.Entry entry = part.getKey();
-        if (entry.statedTimeMs() <= columns.getStatedTimeMs(row)
-            || entry.nextHops().equals(columns.nextHops.get(row))) {
-          replacedPrefixes.merge(name, part.getValue(), PrefixSet::unite);
-          timesMs.merge(name, columns.timesMs.get(row), Math::max);
-        }}
+          StatedTable.Entry entry = part.getKey();
+          if (entry.statedTimeMs() <= columns.getStatedTimeMs(row)
+              || entry.nextHops().equals(columns.nextHops.get(row))) {
+            replacedPrefixes.merge(name, part.getValue(), PrefixSet::unite);
+            timesMs.merge(name, columns.timesMs.get(row), Math::max);
+          }
+        }
       }
     }
     replacedPrefixes.forEach(

@@ -1,20 +1,19 @@
 package io.waveline.fabric.forwarding;
 
-import java.util.Map;
-import java.util.HashMap;
-import it.unimi.dsi.fastutil.ints.IntList;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The directed links that the routes at the end of a view use; a bundle is represented by its
- * leader. Each set is computed on first use, and shared by all views with the same routes at their end.
- * Thread-safe.
+ * leader. Each set is computed on first use, and shared by all views with the same routes at their
+ * end. Thread-safe.
  */
 final class UsedLinks {
   private final Topology topology;

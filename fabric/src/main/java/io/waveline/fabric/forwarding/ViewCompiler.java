@@ -1,22 +1,19 @@
 package io.waveline.fabric.forwarding;
 
-import io.waveline.fabric.PrefixSet;
-import java.util.List;
-import java.util.ArrayList;
-import io.waveline.fabric.routes.NextHops;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.HostRange;
 import io.waveline.fabric.Prefix;
+import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.Topology;
-import io.waveline.fabric.forwarding.DestinationClasses.Range;
 import io.waveline.fabric.forwarding.RoutingHistory.RouteSlot;
+import io.waveline.fabric.routes.NextHops;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;

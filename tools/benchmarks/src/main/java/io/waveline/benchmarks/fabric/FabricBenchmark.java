@@ -46,8 +46,6 @@ public final class FabricBenchmark {
 
   private long stepStartNs = System.nanoTime();
 
-  private FabricBenchmark() {}
-
   public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[1]);
     if (arguments[0].equals("write")) {
@@ -142,7 +140,7 @@ public final class FabricBenchmark {
   }
 
   /** Each round has a new tracer, as each window does. */
-  private void measureTracing(String title, RoutingView view, int shardCount) {
+  void measureTracing(String title, RoutingView view, int shardCount) {
     long[] flows = createFlows(view.getTopology(), shardCount);
     double[] nsPerFlow = new double[ROUND_COUNT];
     String summary = "";
@@ -227,7 +225,7 @@ public final class FabricBenchmark {
     flows[offset + 1] = address.low();
   }
 
-  private void reportStep(String description) {
+  void reportStep(String description) {
     System.out.printf("%8.0f ms %s%n", (System.nanoTime() - stepStartNs) / 1e6, description);
     stepStartNs = System.nanoTime();
   }
