@@ -133,7 +133,7 @@ final class RandomCablingTest {
   }
 
   @Test
-  void aWalkInOneDirectionEqualsARoundTripInALaterView() {
+  void hostHopsEqualThoseOfARoundTripInALaterView() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       CabledFabric fabric = new CabledFabric(seed, EcmpHash.MURMUR3, EcmpHash.OPAQUE);
       Tracer later = fabric.createTracer(RandomFabric.END_MS);
@@ -141,12 +141,15 @@ final class RandomCablingTest {
       later.traceRoundTrips(roundTrips);
       Tracer earlier = fabric.createTracer(EARLY_END_MS);
       for (boolean isAck : new boolean[] {false, true}) {
-        PathColumns paths = earlier.traceOneWay(fabric.createBatch(), isAck);
+        PathColumns paths = earlier.traceHostHops(fabric.createBatch(), isAck);
         PathColumns expected = isAck ? roundTrips.getAckPaths() : roundTrips.getDataPaths();
         for (int flow = 0; flow < FLOW_COUNT; flow++) {
           if (!isAck || roundTrips.getDataPaths().getStatus(flow) != TraceStatus.UNTRACEABLE) {
+            List<LinkBundle> hops = fabric.listHops(earlier, paths, flow);
+            List<LinkBundle> expectedHops = fabric.listHops(later, expected, flow);
             assertEqualLinks(
-                fabric.listHops(earlier, paths, flow), fabric.listHops(later, expected, flow));
+                List.of(hops.getFirst(), hops.getLast()),
+                List.of(expectedHops.getFirst(), expectedHops.getLast()));
           }
         }
       }

@@ -3,9 +3,11 @@ package io.waveline.detector.hashing;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.Codecs;
+import io.waveline.fabric.forwarding.Ecmp;
 import io.waveline.fabric.forwarding.HashInput;
 import io.waveline.fabric.forwarding.MemberSet;
 import io.waveline.fabric.hashfitting.Label;
+import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -90,9 +92,33 @@ record GroupLabels(int[] weights, List<Label> labels) {
   }
 
   static long hashFlow(HashInput input, long salt) {
-    long hash = HashCommon.mix(HashCommon.mix(input.sourceHigh() + salt) + input.sourceLow());
-    hash = HashCommon.mix(HashCommon.mix(hash + input.destinationHigh()) + input.destinationLow());
-    return HashCommon.murmurHash3(hash + 256L * input.ports() + input.protocol());
+    long hash = hashAddress(salt, input.sourceHigh(), input.sourceLow());
+    hash = hashAddress(hash, input.destinationHigh(), input.destinationLow());
+    return finishHash(hash, input.ports(), input.protocol());
+  }
+
+  /** Does {@link #hashFlow} for each row of {@code columns}, in loops that are vectorized. */
+  static void hashFlows(RecordColumns columns, long salt, long[] hashes) {
+    int rowCount = columns.size;
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = hashAddress(salt, columns.sourceHigh[row], columns.sourceLow[row]);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] =
+          hashAddress(hashes[row], columns.destinationHigh[row], columns.destinationLow[row]);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      int ports = Ecmp.packPorts(columns.sourcePort[row], columns.destinationPort[row]);
+      hashes[row] = finishHash(hashes[row], ports, columns.protocol[row]);
+    }
+  }
+
+  private static long hashAddress(long hash, long high, long low) {
+    return HashCommon.mix(HashCommon.mix(hash + high) + low);
+  }
+
+  private static long finishHash(long hash, int ports, int protocol) {
+    return HashCommon.murmurHash3(hash + 256L * ports + protocol);
   }
 
   void writeTo(BinaryWriter writer) {

@@ -20,6 +20,7 @@ import io.waveline.flow.RecordColumns;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.WindowContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
 
 /**
@@ -44,10 +45,14 @@ public final class LabelScan {
   private final HashQuery query;
   private final TunnelFabric tunnels;
   private final long salt;
+  private final long hashLimit;
   private final BitSet opaqueSwitches = new BitSet();
   private final Long2ObjectOpenHashMap<Stratum> strata = new Long2ObjectOpenHashMap<>();
   private RoutingView routing;
   private int retainedCount;
+
+  /** By row. */
+  private long[] flowHashes = {};
 
   private static final class Stratum {
     final MemberSet members;
@@ -66,6 +71,7 @@ public final class LabelScan {
     settings = context.settings();
     routing = context.routing();
     salt = context.startMs();
+    hashLimit = Long.MAX_VALUE / query.labelStride();
     for (int device = 0; device < topology.getSwitchCount(); device++) {
       opaqueSwitches.set(device, topology.getDevice(device).ecmpHash() == EcmpHash.OPAQUE);
     }
@@ -78,16 +84,27 @@ public final class LabelScan {
 
   /** {@code exporters} and {@code exportTimesMs} are indexed by row. */
   public void addRecords(RecordColumns columns, int[] exporters, long[] exportTimesMs) {
-    boolean hasUnknownHash = !opaqueSwitches.isEmpty() || !topology.getBundles().isEmpty();
-    long hashLimit = Long.MAX_VALUE / query.labelStride();
-    for (int row = 0; row < columns.size && hasUnknownHash; row++) {
-      int exporter = exporters[row];
-      if (exporter != Topology.NONE
-          && (columns.protocol[row] == TCP || columns.protocol[row] == UDP)
-          && GroupLabels.hashFlow(readInput(columns, row, 0), salt) >>> 1 <= hashLimit) {
-        addRecord(columns, row, exporter, exportTimesMs[row]);
+    if (opaqueSwitches.isEmpty() && topology.getBundles().isEmpty()) {
+      return;
+    }
+    flowHashes = LongArrays.grow(flowHashes, columns.size);
+    GroupLabels.hashFlows(columns, salt, flowHashes);
+    for (int row = findSampledRow(0, columns.size);
+        row < columns.size;
+        row = findSampledRow(row + 1, columns.size)) {
+      if (exporters[row] != Topology.NONE
+          && (columns.protocol[row] == TCP || columns.protocol[row] == UDP)) {
+        addRecord(columns, row, exporters[row], exportTimesMs[row]);
       }
     }
+  }
+
+  private int findSampledRow(int firstRow, int endRow) {
+    int row = firstRow;
+    while (row < endRow && flowHashes[row] >>> 1 > hashLimit) {
+      row++;
+    }
+    return row;
   }
 
   /** Adds the number of labels of each stratum to {@code statistics}. */
@@ -151,6 +168,9 @@ public final class LabelScan {
     }
     int leader = lags.getLeader(outwardLeader ^ direction);
     int device = topology.getSourceDevice(leader);
+    if (!opaqueSwitches.get(device) && lags.testBundled(leader) == 0) {
+      return;
+    }
     if (tunnels.isTransitSwitch(device)
         || tunnels.findEndpoint(new IpAddress(input.destinationHigh(), input.destinationLow()))
             != Topology.NONE) {

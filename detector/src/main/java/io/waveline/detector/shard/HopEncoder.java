@@ -143,10 +143,16 @@ final class HopEncoder {
   /** Fills {@link #hops} and their weights, and returns the most bundles that a link has. */
   private int listFixedBundles(int firstLink, int rowCount) {
     int maxCount = 0;
+    float probability = 0;
+    int weight = 0;
     for (int row = 0; row < rowCount; row++) {
       int count = fixed.listBundles(firstLink + row, linkHops, linkProbabilities);
       for (int index = 0; index < count; index++) {
-        int weight = getWeight(linkProbabilities[index]);
+        // Neighboring links nearly always have equal probabilities.
+        if (linkProbabilities[index] != probability) {
+          probability = linkProbabilities[index];
+          weight = getWeight(probability);
+        }
         hops[index][row] = linkHops[index];
         weights[index][row] = weight;
         squaredWeights[index][row] = squareWeight(weight);

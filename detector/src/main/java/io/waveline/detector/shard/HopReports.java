@@ -12,15 +12,20 @@ import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 
 /** The core links that a worker's exporters report behind opaque hashes. */
 final class HopReports {
   private final LongArrayList keys = new LongArrayList();
   private final IntArrayList levels = new IntArrayList();
 
+  /** The directed links of the hops of {@link #addRecords}. */
+  private final BitSet reportedLinks = new BitSet();
+
   /** By hop: the records that report it. Empty until there is one. */
   private int[] recordCounts = {};
 
+  /** Follows {@link #addRecords} for the same hop. */
   void addReport(long outlierKey, int level) {
     keys.add(outlierKey);
     levels.add(level);
@@ -31,6 +36,7 @@ final class HopReports {
       recordCounts = new int[2 * topology.getDirectedLinkCount()];
     }
     recordCounts[hop] += count;
+    reportedLinks.set(ReportKeys.getDirectedLink(hop));
   }
 
   /** Adds the reports on candidates and on their parallel links, which exclude the candidates. */
@@ -62,9 +68,18 @@ final class HopReports {
             Math::max);
       }
     }
+    BitSet sets = new BitSet();
+    hashLimits.keySet().forEach((int key) -> sets.set(key / BAND_COUNT));
+    sampleLimits.keySet().forEach((int set) -> sets.set(set));
+    BitSet links = new BitSet();
+    reportedLinks.stream().filter(link -> sets.get(parallel.getSet(link)[0])).forEach(links::set);
     for (int index = 0; index < keys.size(); index++) {
       long key = keys.getLong(index);
-      int set = parallel.getSet(ReportKeys.getDirectedLink(ReportKeys.getHop(key)))[0];
+      int link = ReportKeys.getDirectedLink(ReportKeys.getHop(key));
+      if (!links.get(link)) {
+        continue;
+      }
+      int set = parallel.getSet(link)[0];
       int level = levels.getInt(index);
       int outlierLimit =
           level == 0 ? 0 : hashLimits.get(set * BAND_COUNT + Severity.getBand(level));
@@ -72,10 +87,11 @@ final class HopReports {
         summary.getLinkReports().add(key, 1);
       }
     }
-    for (int hop = 0; hop < recordCounts.length; hop++) {
-      if (recordCounts[hop] > 0
-          && hashLimits.containsKey(
-              parallel.getSet(ReportKeys.getDirectedLink(hop))[0] * BAND_COUNT)) {
+    for (int link = links.nextSetBit(0); link >= 0; link = links.nextSetBit(link + 1)) {
+      for (int role = 0;
+          role < 2 && hashLimits.containsKey(parallel.getSet(link)[0] * BAND_COUNT);
+          role++) {
+        int hop = ReportKeys.encodeHop(link, role);
         summary.getLinkReports().add(ReportKeys.getRecordCountKey(hop), recordCounts[hop]);
       }
     }

@@ -62,7 +62,7 @@ final class HostHops {
     if (ackOnlyCount == 0) {
       loader.reportLinks(batch, selection.rows);
     }
-    PathColumns paths = tracer.traceOneWay(batch, ackOnlyCount == 1);
+    PathColumns paths = tracer.traceHostHops(batch, ackOnlyCount == 1);
     for (int flow = 0; flow < flowCount; flow++) {
       readHops(paths, flow, selection.rows[flow]);
     }

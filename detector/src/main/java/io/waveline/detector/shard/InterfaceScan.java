@@ -4,7 +4,6 @@ import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.PortCheck;
 import io.waveline.detector.rounds.ReportKeys;
 import io.waveline.detector.rounds.Statistic;
-import io.waveline.detector.scoring.HostProfile;
 import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.tracing.FlowBatch;
@@ -144,7 +143,7 @@ final class InterfaceScan {
         && exporter != Topology.NONE
         && !points.isSourceSwitch(row)
         && traits.hasTrait(row, RecordTraits.KNOWN_HOSTS)
-        && topology.isAttached(traits.destinationHosts[row], exporter)
+        && points.isDestinationSwitch(row)
         && ports.findIngressLeader(row) < 2 * topology.getHostLinkCount()) {
       attachments.addRemoteIngress(exporter, ifindex, getSourceLink(row));
     }
@@ -165,12 +164,7 @@ final class InterfaceScan {
     }
     boolean isAckOnly = traits.hasTrait(row, RecordTraits.ACK_ONLY);
     boolean isSourceSwitch = points.isSourceSwitch(row);
-    boolean isDestinationSwitch =
-        topology.hasMultihomedHosts()
-            ? topology.isAttached(traits.destinationHosts[row], exporter)
-            : exporter
-                == HostProfile.getSwitch(
-                    (isAckOnly ? scorer.senderProfiles : scorer.receiverProfiles)[row]);
+    boolean isDestinationSwitch = points.isDestinationSwitch(row);
     int ingressLink = ports.findIngressLeader(row);
     int egressLink = traced.batch.getPinnedLink(flow);
     if (chunks.columns.egressIfindex[row] != 0 && !isDestinationSwitch) {

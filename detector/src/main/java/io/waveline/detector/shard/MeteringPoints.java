@@ -59,7 +59,7 @@ final class MeteringPoints {
   /** 1 for a flow from the exporter's hosts to another switch that is no repetition, or else 0. */
   private final int[] outboundCounts = new int[CAPACITY];
 
-  // By row, with multihomed hosts: see HostSwitches.
+  // By row: see HostSwitches.
   private final int[] secondSourceSwitches = new int[CAPACITY];
   private final int[] secondDestinationSwitches = new int[CAPACITY];
 
@@ -79,6 +79,7 @@ final class MeteringPoints {
     columns = chunks.columns;
     exporters = chunks.exporters;
     runStarts = chunks.runStarts;
+    Arrays.fill(secondDestinationSwitches, Topology.NONE);
     exporterFlags = new byte[topology.getSwitchCount() + 1];
     corrections.forEach(
         (int device, ExporterCorrection correction) ->
@@ -112,6 +113,11 @@ final class MeteringPoints {
 
   boolean isSourceSwitch(int row) {
     return exporters[row] == sourceSwitches[row];
+  }
+
+  /** Returns whether a known exporter has a link to the record's known destination. */
+  boolean isDestinationSwitch(int row) {
+    return testAttached(row, 1, secondDestinationSwitches[row]) != 0;
   }
 
   /** Returns whether the switch of the record's source exports the flows that leave it. */
