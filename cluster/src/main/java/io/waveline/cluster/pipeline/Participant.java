@@ -1,6 +1,8 @@
 package io.waveline.cluster.pipeline;
 
+import io.waveline.cluster.pipeline.ingest.ShardOwner;
 import io.waveline.cluster.pipeline.localizer.LocalizerWatchdog;
+import io.waveline.cluster.pipeline.localizer.ReducerCalls;
 import io.waveline.cluster.pipeline.localizer.SkipPolicy;
 import io.waveline.cluster.pipeline.localizer.WindowScheduler;
 import io.waveline.cluster.pipeline.node.NodeServices;
@@ -11,44 +13,84 @@ import io.waveline.cluster.pipeline.protocol.AttemptReport;
 import io.waveline.cluster.pipeline.protocol.AttemptReport.Suspicion;
 import io.waveline.cluster.pipeline.protocol.PipelineChannel;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
+import io.waveline.cluster.pipeline.reducer.Reducer;
+import io.waveline.cluster.pipeline.reducer.ReducerChannel;
+import io.waveline.cluster.pipeline.reducer.ReducerPlacement;
+import io.waveline.cluster.pipeline.tree.LocalAnalyses;
 import io.waveline.cluster.pipeline.tree.TreeNode;
 import io.waveline.cluster.state.ClusterState;
+import io.waveline.fabric.Topology;
 import io.waveline.protocol.Frame;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The roles of a process that is an owner or the localizer. They end with their attempt. */
+/**
+ * The roles of a process that is an owner or the localizer, and may be a reducer. They end with
+ * their attempt.
+ */
 final class Participant {
   private final NodeServices services;
   private final PipelineChannel channel;
   private final long attempt;
   private final TreeNode treeNode;
+  private final Reducer reducer;
+  private final ReducerChannel reducers;
   private final @Nullable WindowScheduler scheduler;
 
+  /** {@code failedAttemptCount} is the number of attempts since the last commit. */
   Participant(
       NodeServices services,
       PipelineChannel channel,
-      TreeNode treeNode,
+      ShardOwner owner,
+      LocalAnalyses analyses,
       PipelineCounters counters,
       LocalizerWatchdog watchdog,
       SkipPolicy skipPolicy,
-      Attempt attempt) {
+      Attempt attempt,
+      Topology topology,
+      int failedAttemptCount) {
     this.services = services;
     this.channel = channel;
     this.attempt = attempt.getNumber();
-    this.treeNode = treeNode;
+
+    Assignment assignment = attempt.assignment();
+    ReducerPlacement placement =
+        ReducerPlacement.of(assignment, topology, services.stepFactory().createLayout(topology));
+    this.reducer = new Reducer(services, assignment);
+    this.reducers = new ReducerChannel(channel, services.localId(), reducer);
+    this.treeNode =
+        new TreeNode(
+            services,
+            channel,
+            owner,
+            analyses,
+            reducers,
+            placement,
+            assignment,
+            failedAttemptCount);
     this.scheduler =
         attempt.isLocalizer()
             ? new WindowScheduler(
-                services, treeNode, counters, watchdog, skipPolicy, attempt.assignment())
+                services,
+                treeNode,
+                new ReducerCalls(services, reducers, placement, failedAttemptCount),
+                counters,
+                watchdog,
+                skipPolicy,
+                assignment)
             : null;
   }
 
   void executeRequest(TreeRequest request, Consumer<Optional<byte[]>> responder) {
-    treeNode.executeRequest(request, responder);
+    if (request.type().isForReducer()) {
+      reducers.acceptRequest(request, answer -> responder.accept(Optional.of(answer)));
+    } else {
+      treeNode.executeRequest(request, responder);
+    }
   }
 
   void acceptHeartbeat(Frame.Heartbeat heartbeat) {
@@ -59,6 +101,7 @@ final class Participant {
 
   void onStateChanged() {
     treeNode.onStateChanged();
+    reducer.onStateChanged();
     if (scheduler != null) {
       scheduler.onStateChanged();
     }
@@ -66,7 +109,8 @@ final class Participant {
 
   void onTick() {
     treeNode.detectFailures();
-    List<Suspicion> suspicions = new ArrayList<>(treeNode.listSuspicions());
+    Set<Suspicion> suspicions = new LinkedHashSet<>(treeNode.listSuspicions());
+    suspicions.addAll(reducers.listSuspicions());
     if (scheduler != null) {
       scheduler.onTick();
       suspicions.addAll(scheduler.listSuspicions());
@@ -81,7 +125,7 @@ final class Participant {
             state.getRoutingWatermarkMs(),
             scheduler == null ? 0 : scheduler.getFrozenWindowCount(),
             scheduler == null ? 0 : scheduler.getCountRoundMs(),
-            suspicions,
+            List.copyOf(suspicions),
             scheduler == null ? List.of() : scheduler.listShardLoads(),
             scheduler == null ? List.of() : scheduler.listSenderDelays());
     services.membership().getLeaderId().ifPresent(leaderId -> channel.sendReport(leaderId, report));
@@ -105,5 +149,6 @@ final class Participant {
       scheduler.close();
     }
     treeNode.close();
+    reducer.close();
   }
 }

@@ -20,7 +20,6 @@ import io.waveline.cluster.pipeline.protocol.ShardLoad;
 import io.waveline.cluster.pipeline.protocol.StepFailure;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.cluster.pipeline.tree.LocalAnalyses;
-import io.waveline.cluster.pipeline.tree.TreeNode;
 import io.waveline.cluster.pipeline.verify.LearnedHashLoader;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.pipeline.verify.WindowVerifier;
@@ -50,7 +49,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's data path. It follows the logged attempts and takes the roles that they assign. */
 public final class Pipeline {
-  private static final int MAX_EARLY_REQUESTS = 64;
+  /** Several exchanges of all summary senders, and the requests of the tree. */
+  private static final int MAX_EARLY_REQUESTS = 256;
+
   private static final long MAX_LOOKUP_BYTES = 128 << 20;
 
   private record EarlyRequest(TreeRequest request, Consumer<Optional<byte[]>> responder) {}
@@ -183,6 +184,7 @@ public final class Pipeline {
         counters.refusedBatchCount,
         counters.localizedWindowCount,
         counters.publicationTimeMs,
+        counters.prefetchMissCount,
         services.segments().getStoredBytes(),
         services.segments().getRepairedCount());
   }
@@ -285,10 +287,18 @@ public final class Pipeline {
     // An attempt that was planned before an activation can be logged after it.
     if (findLocalIndex(assignment.listParticipants()) >= 0
         && services.membership().getLocalAnalysisVersion() == state.getActiveAnalysisVersion()) {
-      TreeNode treeNode =
-          new TreeNode(services, channel, owner, analyses, assignment, attemptsSinceCommit++);
       participant =
-          new Participant(services, channel, treeNode, counters, watchdog, skipPolicy, attempt);
+          new Participant(
+              services,
+              channel,
+              owner,
+              analyses,
+              counters,
+              watchdog,
+              skipPolicy,
+              attempt,
+              topology,
+              attemptsSinceCommit++);
     }
     server.pushStatusIfChanged();
     for (int remaining = earlyRequests.size(); remaining > 0; remaining--) {

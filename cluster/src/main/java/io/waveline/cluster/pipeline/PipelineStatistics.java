@@ -9,6 +9,8 @@ package io.waveline.cluster.pipeline;
  * @param shedMessageCount messages dropped, unacknowledged, because one window exceeded the memory
  * @param localizedWindowCount the windows that this node committed as localizer
  * @param publicationTimeMs the time from freezing to commit, summed over those windows
+ * @param prefetchMissCount how often this node repeated its part of a step as localizer, because it
+ *     had not requested all rows that it read
  */
 public record PipelineStatistics(
     long attempt,
@@ -24,5 +26,6 @@ public record PipelineStatistics(
     long refusedBatchCount,
     long localizedWindowCount,
     long publicationTimeMs,
+    long prefetchMissCount,
     long storedSegmentBytes,
     long repairedSegmentCount) {}

@@ -1069,7 +1069,9 @@ class CopyRecoveryTest {
       cluster.getMachine(id).kill();
       cluster.startNode(id);
     }
-    cluster.simulation.runFor(20_000);
+    // The periodic repair has then just run, so it does not replace the fragments that a test
+    // loses.
+    cluster.simulation.runFor(31_000);
   }
 
   private static void assertNodesStayUnready(PipelineCluster cluster, List<Integer> ids) {

@@ -1,8 +1,11 @@
 package io.waveline.cluster.pipeline;
 
 import io.waveline.cluster.pipeline.node.StepFactory;
+import io.waveline.detector.partition.PartitionLayout;
+import io.waveline.detector.partition.Stage;
 import io.waveline.detector.shard.CounterPool;
-import io.waveline.detector.step.InProcessStep;
+import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.PartitionHost;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.runtime.Disk;
 import io.waveline.runtime.simulation.SimulatedMachine;
@@ -17,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -40,6 +44,7 @@ public final class FailingSteps {
   }
 
   private final Simulation simulation;
+  private final int maxPartitionLinkCount;
   private final Map<Long, Mode> modesByWindow = new HashMap<>();
   final List<Long> preparedWindows = new ArrayList<>();
   final Set<Long> queriedWindows = new HashSet<>();
@@ -49,11 +54,23 @@ public final class FailingSteps {
   private final Map<SimulatedMachine, Integer> slowdowns = new HashMap<>();
   private final Set<SimulatedMachine> stalledLocalizerMachines = new HashSet<>();
   private LongUnaryOperator localizerCostsMs = _ -> 0;
+  private BiConsumer<SimulatedMachine, Stage> roundListener = (_, _) -> {};
+
   private int killCount;
   private long workerCostMs;
 
-  public FailingSteps(Simulation simulation) {
+  /**
+   * With {@code usesReducers}, each pod is a partition, so that even the smallest fabric has
+   * reducers.
+   */
+  public FailingSteps(Simulation simulation, boolean usesReducers) {
+    this.maxPartitionLinkCount = usesReducers ? 1 : PartitionLayout.DEFAULT_MAX_LINK_COUNT;
     this.simulation = simulation;
+  }
+
+  /** {@code listener} runs on a reducer's compute pool, before its partitions answer a round. */
+  public void setRoundListener(BiConsumer<SimulatedMachine, Stage> listener) {
+    roundListener = listener;
   }
 
   public void failWindow(long startMs, Mode mode) {
@@ -104,14 +121,21 @@ public final class FailingSteps {
     return new StepFactory() {
 
       @Override
-      public InProcessStep createLocalizer(
-          WindowContext context, byte[] checkpoint, Parallelism parallelism) {
+      public int getMaxPartitionLinkCount() {
+        return maxPartitionLinkCount;
+      }
+
+      @Override
+      public Localizer createLocalizer(
+          WindowContext context,
+          PartitionLayout layout,
+          Checkpoint state,
+          Parallelism parallelism) {
         if (context.hasAllRoutes()) {
           preparedWindows.add(context.startMs());
         }
         if (modesByWindow.get(context.startMs()) == Mode.CHECKPOINT_IS_INVALID
-            && checkpoint.length
-                > Checkpoint.decode(checkpoint).copyOpenAlarms(0).encode().length) {
+            && state.encode().length > state.copyOpenAlarms(0).encode().length) {
           throw new InjectedFailure();
         }
         if (modesByWindow.get(context.startMs()) == Mode.LOCALIZER_ENDS_PROCESS) {
@@ -122,13 +146,23 @@ public final class FailingSteps {
         machine.blockComputationMs(stalledLocalizerMachines.contains(machine) ? 200_000 : 0);
         machine.chargeComputeTimeMs(
             localizerCostsMs.applyAsLong(context.startMs()) * slowdowns.getOrDefault(machine, 1));
-        return StepFactory.super.createLocalizer(context, checkpoint, parallelism);
+        return StepFactory.super.createLocalizer(context, layout, state, parallelism);
       }
 
       @Override
-      public void completeLocalizer(InProcessStep localizer, WindowContext context) {
+      public void completeLocalizer(Localizer localizer, WindowContext context) {
         preparedWindows.add(context.startMs());
         localizer.setContext(context);
+      }
+
+      @Override
+      public Map<Integer, byte[]> answerRequests(
+          PartitionHost host,
+          Stage stage,
+          Map<Integer, byte[]> requests,
+          Map<Integer, List<byte[]>> summaryParts) {
+        roundListener.accept(machine, stage);
+        return StepFactory.super.answerRequests(host, stage, requests, summaryParts);
       }
 
       @Override

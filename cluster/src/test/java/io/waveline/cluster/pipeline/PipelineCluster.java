@@ -102,9 +102,28 @@ final class PipelineCluster {
       long maxBufferedBytes,
       Retention retention,
       boolean copiesAcrossZones) {
+    this(
+        simulation,
+        nodeCount,
+        zoneCount,
+        maxBufferedBytes,
+        retention,
+        copiesAcrossZones,
+        /* usesReducers= */ true);
+  }
+
+  /** Without {@code usesReducers}, the localizer runs all partitions, as in any small fabric. */
+  PipelineCluster(
+      Simulation simulation,
+      int nodeCount,
+      int zoneCount,
+      long maxBufferedBytes,
+      Retention retention,
+      boolean copiesAcrossZones,
+      boolean usesReducers) {
     this.copiesAcrossZones = copiesAcrossZones;
     this.simulation = simulation;
-    failingSteps = new FailingSteps(simulation);
+    failingSteps = new FailingSteps(simulation, usesReducers);
     this.members =
         new ArrayList<>(
             IntStream.range(0, nodeCount).mapToObj(id -> createMember(id, zoneCount)).toList());
@@ -313,6 +332,9 @@ final class PipelineCluster {
   void assertOfflineDigests(int id, int windowCount) {
     waitUntil(
         () -> getAnalyzer(id).getState().getNextWindowStartMs() >= getWindowStartMs(windowCount));
+    // The acknowledgements follow the commit.
+    simulation.runFor(500);
+
     RoutingHistory history = new RoutingHistory();
     history.apply(ROUTES);
     byte[] checkpoint = {};

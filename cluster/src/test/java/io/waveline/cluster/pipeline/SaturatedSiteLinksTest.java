@@ -43,6 +43,7 @@ class SaturatedSiteLinksTest {
   private static final int MEDIUM_COPY_COUNT = 25;
 
   private boolean copiesAcrossZones;
+  private boolean usesReducers;
 
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.1})
@@ -85,6 +86,24 @@ class SaturatedSiteLinksTest {
   @Test
   void publishesABacklogOverLinksThatDropATenthOfThePackets() {
     assertBacklogIsPublished(runOutage(1, 0.1, HIGH_COPY_COUNT, /* isLive= */ false));
+  }
+
+  @Test
+  void publishesABacklogWithReducersOverLinksThatDropATenthOfThePackets() {
+    usesReducers = true;
+
+    assertBacklogIsPublished(runOutage(1, 0.1, HIGH_COPY_COUNT, /* isLive= */ false));
+  }
+
+  /** Each round waits for the slowest connection to a reducer. */
+  @Test
+  @ExpectedFailure(bug = "known-32", message = "unpublished windows")
+  void publishesABacklogWithReducersOverLinksThatDropThreeTenthsOfThePackets() {
+    usesReducers = true;
+
+    for (int seed = 1; seed <= 4; seed++) {
+      assertBacklogIsPublished(runOutage(seed, 0.3, HIGH_COPY_COUNT, /* isLive= */ false));
+    }
   }
 
   @Test
@@ -202,7 +221,8 @@ class SaturatedSiteLinksTest {
             3,
             256 << 20,
             PipelineCluster.RETENTION,
-            copiesAcrossZones);
+            copiesAcrossZones,
+            usesReducers);
     cluster.commitRoutes(getWindowStartMs(10_000_000));
     SimulatedNetwork network = cluster.simulation.getNetwork();
     network.setSites(IntStream.range(0, 3).mapToObj(SiteCutTest::listHosts).toList(), 35);

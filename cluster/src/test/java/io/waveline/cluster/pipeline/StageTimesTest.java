@@ -34,8 +34,26 @@ class StageTimesTest {
     assertThat(Timings.computeDelayMs(timing)).isPositive().isBetween(delayMs - 200, delayMs);
     assertThat(timing.getStagesList())
         .extracting(Stage::getName)
-        .startsWith("senders", "delivery", "routes", "queue", "preparation", "counts")
-        .endsWith("conclusion", "encoding", "storage", "commit");
+        .containsExactly(
+            "senders",
+            "delivery",
+            "routes",
+            "queue",
+            "preparation",
+            "counts",
+            "counts_merge",
+            "counts_reduce",
+            "rates",
+            "coverage",
+            "candidates",
+            "evidence",
+            "evidence_merge",
+            "evidence_reduce",
+            "conclusion",
+            "export",
+            "encoding",
+            "storage",
+            "commit");
     cluster.simulation.runFor(1_000);
     assertThat(cluster.listRunningIds())
         .allSatisfy(

@@ -133,7 +133,12 @@ final class ClusterRun {
             startMs + offsetMs + TRAFFIC_END_MS);
     cluster =
         new SimulatedCluster(
-            simulation, workload, analyzerCount, options.hasNamedFeed(), traceSink);
+            simulation,
+            workload,
+            analyzerCount,
+            options.hasNamedFeed(),
+            /* usesReducers= */ seed % 5 != 0,
+            traceSink);
     injector = new FaultInjector(cluster, random.nextInt(5) < 3);
     simulation.getNetwork().setLatencyMs(0.1, random.nextInt(4) == 0 && !longBacklog ? 40 : 2);
     if (options.connectionDelayMs() > 0) {

@@ -88,6 +88,25 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void equalsOfflineAnalysisWhenReducersFailAtEveryStage() {
+    StringBuilder trace = new StringBuilder();
+    List<String> faults =
+        Stream.of("PREPARE", "COUNT", "COVERAGE", "EVIDENCE")
+            .map(stage -> "FAULT REDUCER_FAILURE in " + stage)
+            .toList();
+    // A seed's stages depend on every message, so further seeds run until each has occurred.
+    for (long seed = 1;
+        seed <= 16 && faults.stream().anyMatch(text -> trace.indexOf(text) < 0);
+        seed++) {
+      Options options = new Options(5, List.of(FaultKind.REDUCER_FAILURE), false, 0);
+      Result result = ClusterRun.runSeed(seed, options, trace::append);
+
+      assertThat(result.comparedWindowCount()).isEqualTo(result.windowCount());
+    }
+    assertThat(trace).contains(faults);
+  }
+
+  @Test
   void archivesWindowsAcrossChangesOfTopologyAndLeader() {
     StringBuilder trace = new StringBuilder();
     List<FaultKind> kinds = List.of(FaultKind.RECONFIGURATION, FaultKind.LARGEST_MINORITY_LOSS);

@@ -6,6 +6,8 @@ import io.waveline.cluster.simulation.Partitions.Direction;
 import io.waveline.cluster.simulation.Partitions.Partition;
 import io.waveline.cluster.state.Command;
 import io.waveline.common.Windows;
+import io.waveline.detector.partition.Stage;
+import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.window.AnalysisSettings;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,6 +75,7 @@ final class FaultInjector {
       case PAUSE -> pauseHosts(name, hosts, durationMs) != null;
       case PAUSE_UNTIL_NEXT_ATTEMPT -> pauseLocalizer(name, hosts, durationMs);
       case DELAYED_COMMIT -> delayNextCommit(name, durationMs);
+      case REDUCER_FAILURE -> failNextReducer(name, durationMs);
       case PARTITION -> cutOff(name, addSenders(hosts), Direction.BOTH, durationMs);
       case ONE_WAY_PARTITION ->
           cutOff(
@@ -227,6 +230,42 @@ final class FaultInjector {
   private boolean delayNextCommit(String name, long durationMs) {
     cluster.proposals.runBeforeNextProposal(() -> cutOffLocalizer(name, durationMs + 10_000));
     return true;
+  }
+
+  /** The delay after the evidence round also reaches the export and the storage of the state. */
+  private boolean failNextReducer(String name, long durationMs) {
+    Stage failedStage =
+        shuffle(List.of(Stage.PREPARE, Stage.COUNT, Stage.COVERAGE, Stage.FILTER, Stage.EVIDENCE))
+            .getFirst();
+    long delayMs = random.nextBoolean() ? 0 : random.nextLong(20);
+    cluster.failingSteps.setRoundListener(
+        (machine, stage) -> {
+          if (stage == failedStage && random.nextBoolean()) {
+            cluster.failingSteps.setRoundListener((_, _) -> {});
+            cluster.simulation.schedule(
+                delayMs, () -> failReducer(name + " in " + stage, machine, durationMs));
+          }
+        });
+    return true;
+  }
+
+  private void failReducer(String name, SimulatedMachine machine, long durationMs) {
+    List<AnalyzerHost> hosts =
+        limitAnalyzers(
+            cluster.analyzers.stream().filter(host -> host.machine.equals(machine)).toList(), 1);
+    if (hosts.isEmpty() || !canStartFault()) {
+      return;
+    }
+
+    switch (random.nextInt(4)) {
+      case 0 -> stopHosts(name, hosts, durationMs, this::stopAbruptly);
+      case 1 -> pauseHosts(name, hosts, durationMs);
+      case 2 -> cutOff(name, hosts, Direction.BOTH, durationMs);
+      default -> {
+        cluster.trace("FAULT " + name + " resets " + hosts);
+        cluster.simulation.getNetwork().resetConnections(machine.getHost());
+      }
+    }
   }
 
   /** The partition ends when the next attempt starts, or after {@code timeoutMs}. */

@@ -10,6 +10,10 @@ enum FaultKind {
   PAUSE_UNTIL_NEXT_ATTEMPT,
   /** The localizer is cut off as it proposes a commit, until the next attempt has started. */
   DELAYED_COMMIT,
+  /**
+   * A reducer is killed, paused, cut off or reset during or just after a round of a random stage.
+   */
+  REDUCER_FAILURE,
   PARTITION,
   ONE_WAY_PARTITION,
   /** Two analyzers cannot reach each other, but reach all others. */

@@ -70,6 +70,7 @@ final class SimulatedCluster {
       Workload workload,
       int analyzerCount,
       boolean hasNamedFeed,
+      boolean usesReducers,
       Consumer<String> traceSink) {
     this.simulation = simulation;
     this.workload = workload;
@@ -88,7 +89,7 @@ final class SimulatedCluster {
             : LARGE_BUFFER_BYTES;
     erasureCoding = analyzerCount >= 6 && simulation.getRandom().nextBoolean();
     ledger = new Ledger(this);
-    failingSteps = new FailingSteps(simulation);
+    failingSteps = new FailingSteps(simulation, usesReducers);
     availability = new Availability(this);
     for (int id = 0; id < analyzerCount; id++) {
       analyzers.add(createAnalyzer(id));

@@ -42,6 +42,10 @@ final class PipelineMetrics {
         "Time from freezing to commit, summed over those windows.",
         statistics.publicationTimeMs() / 1e3);
     metrics.addCounter(
+        "waveline_prefetch_misses",
+        "Times that this node repeated its part of a window as localizer, for links it had not fetched.",
+        statistics.prefetchMissCount());
+    metrics.addCounter(
         "waveline_repaired_segments",
         "Segments that this node copied to restore redundancy.",
         statistics.repairedSegmentCount());

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One stage over several windows: a row of the table of where the time goes. The figures without
  * "max" are medians over the {@code windowCount} windows that have the stage.
  *
+ * @param reducerWorkMs the work of the reducer with the most, without the transfers
  * @param mostWaitedFor what the stage waited for in the largest part of its total time
  */
 public record StageSummary(
@@ -24,10 +25,20 @@ public record StageSummary(
     @Nullable Long ninetyPercentDoneMs,
     long durationMs,
     long maxDurationMs,
+    @Nullable Long reducerWorkMs,
     @Nullable Long byteCount,
     @Nullable String mostWaitedFor) {
   public static final List<String> HEADER =
-      List.of("STAGE", "WINDOWS", "HALF_MS", "90%_MS", "MEDIAN_MS", "MAX_MS", "MB", "WAITED_FOR");
+      List.of(
+          "STAGE",
+          "WINDOWS",
+          "HALF_MS",
+          "90%_MS",
+          "MEDIAN_MS",
+          "MAX_MS",
+          "WORK_MS",
+          "MB",
+          "WAITED_FOR");
 
   /** Returns the stages in their order, and last the whole delay; nothing without a window. */
   public static List<StageSummary> summarizeWindows(List<WindowTimes> windows) {
@@ -44,7 +55,7 @@ public record StageSummary(
       summaries.add(
           summarizeStages(
               windows.stream()
-                  .map(window -> new Stage("total", window.delayMs(), null, null, null, null))
+                  .map(window -> new Stage("total", window.delayMs(), null, null, null, null, null))
                   .toList()));
     }
     return summaries;
@@ -59,6 +70,7 @@ public record StageSummary(
         Objects.toString(ninetyPercentDoneMs, ""),
         String.valueOf(durationMs),
         String.valueOf(maxDurationMs),
+        Objects.toString(reducerWorkMs, ""),
         byteCount == null ? "" : "%.1f".formatted(byteCount / 1e6),
         Objects.toString(mostWaitedFor, ""));
   }
@@ -91,8 +103,16 @@ public record StageSummary(
         findMedian(stages, Stage::ninetyPercentDoneMs),
         Objects.requireNonNull(findMedian(stages, Stage::durationMs)),
         stages.stream().mapToLong(Stage::durationMs).max().orElseThrow(),
+        findMedian(stages, StageSummary::findLongestWorkMs),
         findMedian(stages, Stage::byteCount),
         waitsMs.keySet().stream().max(Comparator.comparing(waitsMs::get)).orElse(null));
+  }
+
+  private static @Nullable Long findLongestWorkMs(Stage stage) {
+    List<WindowTimes.Reducer> reducers = stage.reducers();
+    return reducers == null
+        ? null
+        : reducers.stream().map(WindowTimes.Reducer::workMs).max(Long::compare).orElse(null);
   }
 
   private static @Nullable Long findMedian(

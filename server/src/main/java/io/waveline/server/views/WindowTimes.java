@@ -28,7 +28,11 @@ public record WindowTimes(
       @Nullable String waitedFor,
       @Nullable Long halfDoneMs,
       @Nullable Long ninetyPercentDoneMs,
-      @Nullable Long byteCount) {}
+      @Nullable Long byteCount,
+      @Nullable List<Reducer> reducers) {}
+
+  /** See {@link Timing.ReducerTiming}. */
+  public record Reducer(int nodeId, long doneMs, long workMs) {}
 
   public static WindowTimes of(Timing.WindowTiming timing) {
     return new WindowTimes(
@@ -50,6 +54,14 @@ public record WindowTimes(
         stage.getWaitedFor().isEmpty() ? null : stage.getWaitedFor(),
         stage.hasHalfDoneMs() ? stage.getHalfDoneMs() : null,
         stage.hasNinetyPercentDoneMs() ? stage.getNinetyPercentDoneMs() : null,
-        stage.getByteCount() == 0 ? null : stage.getByteCount());
+        stage.getByteCount() == 0 ? null : stage.getByteCount(),
+        stage.getReducersCount() == 0
+            ? null
+            : stage.getReducersList().stream()
+                .map(
+                    reducer ->
+                        new Reducer(
+                            reducer.getMemberId(), reducer.getDoneMs(), reducer.getWorkMs()))
+                .toList());
   }
 }

@@ -112,7 +112,7 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
     text.append("\nStages, ").append(column.name()).append(":\n");
     Stream.concat(
             Stream.of(StageSummary.HEADER), column.stages().stream().map(StageSummary::formatCells))
-        .map(cells -> "%-16s%8s%9s%9s%11s%9s%8s  %s".formatted(cells.toArray()))
+        .map(cells -> "%-16s%8s%9s%9s%11s%9s%9s%8s  %s".formatted(cells.toArray()))
         .forEach(line -> text.append(line.stripTrailing()).append('\n'));
   }
 

@@ -102,26 +102,6 @@ final class CheckpointLoader {
                 onLoaded));
   }
 
-  /** For {@link InProcessCheckpoints}. */
-  void loadWhole(CommittedCheckpoint committed, long startMs, Consumer<byte[]> onLoaded) {
-    List<ContentHash> hashes = new ArrayList<>();
-    if (committed.hasLocalizerBlobHash()) {
-      hashes.add(decodeHash(committed.getLocalizerBlobHash()));
-    }
-    committed.getManifest().getBlobsList().forEach(blob -> hashes.add(decodeHash(blob.getHash())));
-    Share<?> share = new Share<>(false, _ -> true, _ -> false, _ -> "", _ -> "");
-    fetchBlobs(
-        hashes,
-        contents ->
-            offload(
-                startMs,
-                () ->
-                    decodeInput(committed.getReset(), startMs, share, List.of(), contents)
-                        .state()
-                        .encode(),
-                onLoaded));
-  }
-
   /** Runs {@code work} as a part of the window's step, unless this loader is closed. */
   <T> void offload(long windowStartMs, Supplier<T> work, Consumer<T> onResult) {
     if (!closed) {

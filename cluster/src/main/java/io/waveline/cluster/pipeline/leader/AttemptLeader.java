@@ -309,16 +309,17 @@ public final class AttemptLeader {
     if (suspicionAgeMs >= services.messenger().scaleTimeout(SUSPICION_DELAY_MS)) {
       return;
     }
-    suspicionsByReporter.forEach(
-        (reporterId, suspicions) -> {
-          Suspicion first = suspicions.getFirst();
-          if (suspicions.size() == 1
-              && first.cause() == Cause.REQUEST_FAILED
-              && current.nodes().stream()
-                  .anyMatch(node -> node.id() == first.memberId() && liveNodes.contains(node))) {
-            exclusions.applySuspicions(reporterId, suspicions, nowMs);
-          }
-        });
+    suspicionsByReporter
+        .values()
+        .removeIf(
+            suspicions -> {
+              Suspicion first = suspicions.getFirst();
+              return suspicions.size() > 1
+                  || first.cause() != Cause.REQUEST_FAILED
+                  || current.nodes().stream()
+                      .noneMatch(node -> node.id() == first.memberId() && liveNodes.contains(node));
+            });
+    exclusions.applySuspicions(suspicionsByReporter, nowMs);
     suspicionsByReporter.clear();
   }
 
@@ -360,7 +361,7 @@ public final class AttemptLeader {
           if (!stepFailures.equals(previous) && stepFailures.remedy() == StepFailures.Remedy.NONE) {
             // The cause may be the reporter's machine, so others try before messages are given up.
             exclusions.applySuspicions(
-                reporterId, List.of(new Suspicion(reporterId, Cause.STALLED)), nowMs);
+                Map.of(reporterId, List.of(new Suspicion(reporterId, Cause.STALLED))), nowMs);
           }
         });
     failuresByReporter.clear();
@@ -400,16 +401,13 @@ public final class AttemptLeader {
     localizerLagMs += elapsedMs;
     if (localizerLagMs >= services.messenger().scaleTimeout(LOCALIZER_LAG_TIMEOUT_MS)) {
       Suspicion suspicion = new Suspicion(current.getLocalizer().id(), Cause.STALLED);
-      exclusions.applySuspicions(services.localId(), List.of(suspicion), nowMs);
+      exclusions.applySuspicions(Map.of(services.localId(), List.of(suspicion)), nowMs);
       return "the localizer does not keep up with the control log";
     }
     suspicionAgeMs = suspicionsByReporter.isEmpty() ? 0 : suspicionAgeMs + elapsedMs;
-    boolean restarts = false;
-    if (suspicionAgeMs >= services.messenger().scaleTimeout(SUSPICION_DELAY_MS)) {
-      for (Map.Entry<Integer, List<Suspicion>> entry : suspicionsByReporter.entrySet()) {
-        restarts |= exclusions.applySuspicions(entry.getKey(), entry.getValue(), nowMs);
-      }
-    }
+    boolean restarts =
+        suspicionAgeMs >= services.messenger().scaleTimeout(SUSPICION_DELAY_MS)
+            && exclusions.applySuspicions(suspicionsByReporter, nowMs);
     return restarts ? "members reported " + suspicionsByReporter : null;
   }
 
@@ -500,7 +498,9 @@ public final class AttemptLeader {
               hash,
               topology -> {
                 if (hash.equals(requestedTopologyHash)) {
-                  planner = new AttemptPlanner(hash, topology);
+                  planner =
+                      new AttemptPlanner(
+                          hash, topology, services.stepFactory().getMaxPartitionLinkCount());
                   advance(0);
                 }
               });

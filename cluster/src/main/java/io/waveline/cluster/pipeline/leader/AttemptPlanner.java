@@ -7,6 +7,7 @@ import io.waveline.cluster.pipeline.protocol.ShardLoad;
 import io.waveline.cluster.pipeline.protocol.StepFailures;
 import io.waveline.common.ContentHash;
 import io.waveline.consensus.LiveMember;
+import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.protocol.Frame;
@@ -60,10 +61,16 @@ final class AttemptPlanner {
   private final double[] expectedWeights;
   private final Source[] switchSources;
   private final NodeSpeeds speeds = new NodeSpeeds();
+  private final ReducerPlanner reducers;
 
   /** Until load is measured, a switch is expected to export in proportion to its hosts. */
-  AttemptPlanner(ContentHash topologyHash, Topology topology) {
+  AttemptPlanner(ContentHash topologyHash, Topology topology, int maxPartitionLinkCount) {
     this.topologyHash = topologyHash;
+    reducers =
+        new ReducerPlanner(
+            PartitionLayout.of(topology, maxPartitionLinkCount),
+            topology.getLinkCount() > maxPartitionLinkCount);
+
     double[] weights = new double[topology.getSwitchCount()];
     Arrays.fill(weights, 0.01);
     for (int host = topology.getSwitchCount(); host < topology.getDeviceCount(); host++) {
@@ -181,7 +188,7 @@ final class AttemptPlanner {
               sinceAttempts[shard],
               (int) Math.ceil(1e6 * loads[shard])));
     }
-    return new Plan(
+    Assignment next =
         new Assignment(
             attempt,
             topologyHash,
@@ -190,7 +197,10 @@ final class AttemptPlanner {
             shards,
             List.of(),
             StepFailures.NONE,
-            live.stream().map(node -> node.member().zone()).toList()),
+            live.stream().map(node -> node.member().zone()).toList(),
+            List.of());
+    return new Plan(
+        next.withReducers(reducers.placePartitions(next, previous, capacities)),
         layout.cost(),
         previousCost);
   }

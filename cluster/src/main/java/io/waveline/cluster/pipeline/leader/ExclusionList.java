@@ -5,7 +5,6 @@ import io.waveline.cluster.pipeline.protocol.AttemptReport.Cause;
 import io.waveline.cluster.pipeline.protocol.AttemptReport.Suspicion;
 import io.waveline.consensus.LiveMember;
 import io.waveline.consensus.Member;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -48,6 +48,10 @@ final class ExclusionList {
   private final Map<Suspicion, Reports> reportsBySuspicion = new HashMap<>();
   private Set<Node> previousNodes = Set.of();
   private boolean isCongested;
+
+  /** A reset connection does not explain failed requests in two attempts in a row. */
+  private boolean hasFailureSinceCommit;
+
   private Set<Integer> slowIds = Set.of();
   private Set<Integer> cutOffIds = Set.of();
   private final Set<Integer> unreachableForSenderIds = new HashSet<>();
@@ -114,45 +118,59 @@ final class ExclusionList {
     return cutOffIds.contains(node.id());
   }
 
-  /** Acts on one member's suspicions; returns whether they call for a new attempt. */
-  boolean applySuspicions(int reporterId, List<Suspicion> suspicions, long nowMs) {
+  /** Acts on the suspicions of each reporter; returns whether they call for a new attempt. */
+  boolean applySuspicions(Map<Integer, List<Suspicion>> suspicionsByReporter, long nowMs) {
     if (!isCongested) {
-      return excludeSuspects(reporterId, suspicions, nowMs);
+      return excludeSuspects(suspicionsByReporter, nowMs);
     }
-    List<Suspicion> persistent = new ArrayList<>();
-    for (Suspicion suspicion : suspicions) {
-      Reports previous = reportsBySuspicion.get(suspicion);
-      // A sender repeats its report for as long as it holds, and a peer once in each attempt.
-      long firstMs =
-          previous == null
-                  || (suspicion.cause() == Cause.UNREACHABLE_FOR_SENDER
-                      && nowMs - previous.lastMs() > MAX_REPORT_GAP_MS)
-              ? nowMs
-              : previous.firstMs();
-      reportsBySuspicion.put(suspicion, new Reports(firstMs, nowMs));
-      if (nowMs - firstMs >= CONFIRMATION_DELAY_MS) {
-        persistent.add(suspicion);
-      }
-    }
-    return excludeSuspects(reporterId, persistent, nowMs)
-        || suspicions.stream()
+
+    Map<Integer, List<Suspicion>> persistent = new TreeMap<>(suspicionsByReporter);
+    persistent.replaceAll(
+        (_, suspicions) ->
+            suspicions.stream().filter(suspicion -> recordReport(suspicion, nowMs)).toList());
+    return excludeSuspects(persistent, nowMs)
+        || suspicionsByReporter.values().stream()
+            .flatMap(List::stream)
             .anyMatch(suspicion -> suspicion.cause() != Cause.UNREACHABLE_FOR_SENDER);
   }
 
   /** A commit shows that no suspect blocks the windows. */
   void recordCommit() {
+    hasFailureSinceCommit = false;
     reportsBySuspicion.clear();
   }
 
-  private boolean excludeSuspects(int reporterId, List<Suspicion> suspicions, long nowMs) {
-    List<Integer> failedIds = selectLiveIds(suspicions, Cause.REQUEST_FAILED);
-    // One member that fails to reach several others is the likelier cause.
-    for (int memberId : failedIds.size() > 1 ? List.of(reporterId) : failedIds) {
-      Long lastFailureMs = lastFailureTimesMs.put(memberId, nowMs);
-      if (lastFailureMs != null && nowMs - lastFailureMs < REPEATED_FAILURE_MS) {
+  /** Returns whether {@code suspicion} has lasted for {@link #CONFIRMATION_DELAY_MS}. */
+  private boolean recordReport(Suspicion suspicion, long nowMs) {
+    Reports previous = reportsBySuspicion.get(suspicion);
+    // A sender repeats its report for as long as it holds, and a peer once in each attempt.
+    long firstMs =
+        previous == null
+                || (suspicion.cause() == Cause.UNREACHABLE_FOR_SENDER
+                    && nowMs - previous.lastMs() > MAX_REPORT_GAP_MS)
+            ? nowMs
+            : previous.firstMs();
+    reportsBySuspicion.put(suspicion, new Reports(firstMs, nowMs));
+    return nowMs - firstMs >= CONFIRMATION_DELAY_MS;
+  }
+
+  private boolean excludeSuspects(Map<Integer, List<Suspicion>> suspicionsByReporter, long nowMs) {
+    FailedConnections failures = new FailedConnections();
+    suspicionsByReporter.forEach(
+        (reporterId, reported) ->
+            selectLiveIds(reported, Cause.REQUEST_FAILED)
+                .forEach(memberId -> failures.addFailure(reporterId, memberId)));
+    List<Suspicion> suspicions =
+        suspicionsByReporter.values().stream().flatMap(List::stream).toList();
+
+    lastFailureTimesMs.values().removeIf(failureMs -> nowMs - failureMs >= REPEATED_FAILURE_MS);
+    List<Integer> failedIds = failures.selectLikelyCauses();
+    for (int memberId : failedIds) {
+      if (lastFailureTimesMs.put(memberId, nowMs) != null || hasFailureSinceCommit) {
         exclude(memberId, nowMs);
       }
     }
+    hasFailureSinceCommit |= !failedIds.isEmpty();
     List<Integer> stalledIds = selectLiveIds(suspicions, Cause.STALLED);
     stalledIds.forEach(memberId -> exclude(memberId, nowMs));
     evictBeyondLimit();

@@ -4,6 +4,7 @@ import io.waveline.cluster.pipeline.node.StepExecutor;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.cluster.pipeline.tree.TreeNode;
 import io.waveline.detector.step.Summaries;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -13,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first round of one window. Owners send nearly all of their counts when the window's routes
  * are complete, which is about two seconds before its freeze, so that the query only collects those
- * of late messages.
+ * of late messages. In an exchange, the summaries here are only the localizer's parts.
  */
 final class CountRound {
   private final StepExecutor executor;
   private final TreeNode root;
+  private final ReducerCalls reducers;
+  private final List<Long> exchangeIds = new ArrayList<>();
   private final long attempt;
   private final long windowStartMs;
   private List<byte[]> partialSummaries = List.of();
@@ -26,23 +29,36 @@ final class CountRound {
   private int pendingRequestCount = 1;
   private boolean hasRequestedPartialCounts;
 
-  CountRound(StepExecutor executor, TreeNode root, long attempt, long windowStartMs) {
-    this.executor = executor;
-    this.root = root;
-    this.attempt = attempt;
+  CountRound(WindowStep.Collaborators shared, long windowStartMs) {
+    this.executor = shared.services().stepExecutor();
+    this.root = shared.root();
+    this.reducers = shared.reducers();
+    this.attempt = shared.attempt();
     this.windowStartMs = windowStartMs;
   }
 
   /** Optional, before {@link #sendQuery}. Only the first call has an effect. */
-  void requestPartialCounts() {
+  void requestPartialCounts(boolean usesExchange) {
     if (hasRequestedPartialCounts) {
       return;
     }
     hasRequestedPartialCounts = true;
     pendingRequestCount++;
+    TreeRequest request =
+        TreeRequest.withoutQuery(TreeRequest.Type.PARTIAL_COUNTS, attempt, windowStartMs);
     root.gatherResults(
-        TreeRequest.withoutQuery(TreeRequest.Type.PARTIAL_COUNTS, attempt, windowStartMs),
+        usesExchange ? addExchange(request) : request,
         answer -> answer.ifPresent(this::acceptPartialSummaries));
+  }
+
+  /** Returns {@code request} with an exchange of its own. */
+  TreeRequest addExchange(TreeRequest request) {
+    exchangeIds.add(reducers.createExchangeId());
+    return request.withExchange(exchangeIds.getLast());
+  }
+
+  List<Long> listExchangeIds() {
+    return List.copyOf(exchangeIds);
   }
 
   void sendQuery(TreeRequest query, Consumer<List<byte[]>> callback) {

@@ -45,6 +45,7 @@ public final class WindowScheduler {
   private final NodeServices services;
   private final ClusterState state;
   private final TreeNode root;
+  private final ReducerCalls reducers;
   private final PipelineCounters counters;
   private final LocalizerWatchdog watchdog;
   private final Assignment assignment;
@@ -78,6 +79,7 @@ public final class WindowScheduler {
   public WindowScheduler(
       NodeServices services,
       TreeNode root,
+      ReducerCalls reducers,
       PipelineCounters counters,
       LocalizerWatchdog watchdog,
       SkipPolicy skipPolicy,
@@ -86,6 +88,7 @@ public final class WindowScheduler {
     this.services = services;
     this.state = services.state();
     this.root = root;
+    this.reducers = reducers;
     this.counters = counters;
     this.assignment = assignment;
     this.senders =
@@ -101,9 +104,7 @@ public final class WindowScheduler {
     this.drains = new DrainTimer(services);
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
     this.loads = new LoadTracker(services.loop(), root, assignment);
-    this.steps =
-        new StepRunner(
-            services, root, assignment, loads, watchdog, horizons, () -> !followsFailedAttempt());
+    this.steps = createStepRunner();
     this.gaps =
         new GapPublisher(
             services,
@@ -146,14 +147,11 @@ public final class WindowScheduler {
         && frozenWindows.getFirst().getStartMs() < state.getNextWindowStartMs()) {
       WindowCommit committed = frozenWindows.remove();
       committed.close();
+      reducers.recordCommit();
       committed.getTimer().finishCommit();
       skipper.recordCommit(committed.getStartMs());
       counters.localizedWindowCount++;
       counters.publicationTimeMs += committed.getAgeMs();
-
-      if (frozenWindows.isEmpty()) {
-        steps.onIdle(committed.getStartMs() + Windows.LENGTH_MS);
-      }
     }
     freezeDeliveredWindows();
   }
@@ -191,12 +189,12 @@ public final class WindowScheduler {
     probeOwners();
     logSenderChanges();
     freezeDeliveredWindows();
-
+    reducers.detectFailures(!frozenWindows.isEmpty() && services.membership().isReady());
     watchSpeed();
   }
 
   public List<Suspicion> listSuspicions() {
-    List<Suspicion> suspicions = new ArrayList<>();
+    List<Suspicion> suspicions = new ArrayList<>(reducers.listSuspicions());
     if (watchdog.isExpired()) {
       suspicions.add(new Suspicion(services.localId(), Cause.STALLED));
     }
@@ -248,7 +246,11 @@ public final class WindowScheduler {
           answers ->
               answers
                   .map(SpeedComparison::decode)
-                  .ifPresent(speeds -> watchdog.recordComparison(speeds, services.localId())));
+                  .ifPresent(
+                      speeds -> {
+                        watchdog.recordComparison(speeds, services.localId());
+                        reducers.renewTimeoutsOfBusyReducers(speeds);
+                      }));
     }
   }
 
@@ -259,7 +261,7 @@ public final class WindowScheduler {
     if (!services.membership().isReady()) {
       return Activity.WAITING;
     }
-    if (frozenWindows.getFirst().isAwaitingStorage()) {
+    if (frozenWindows.getFirst().isAwaitingStorage() || reducers.isLocalReducerAwaitingStorage()) {
       return Activity.BLOCKED;
     }
     if (!steps.isWorkingLocally()) {
@@ -346,11 +348,22 @@ public final class WindowScheduler {
     }
   }
 
+  private StepRunner createStepRunner() {
+    return new StepRunner(
+        services,
+        root,
+        reducers,
+        assignment,
+        counters,
+        loads,
+        watchdog,
+        horizons,
+        () -> !followsFailedAttempt());
+  }
+
   private void restartSteps() {
     steps.close();
-    steps =
-        new StepRunner(
-            services, root, assignment, loads, watchdog, horizons, () -> !followsFailedAttempt());
+    steps = createStepRunner();
     steps.start();
   }
 

@@ -6,12 +6,15 @@ import io.waveline.cluster.state.CommandResult;
 import io.waveline.cluster.state.TimingLog;
 import io.waveline.cluster.timing.Timing.OwnerTiming;
 import io.waveline.cluster.timing.Timing.OwnerTimings;
+import io.waveline.cluster.timing.Timing.ReducerTiming;
 import io.waveline.cluster.timing.Timing.Stage;
 import io.waveline.cluster.timing.Timing.WindowTiming;
 import io.waveline.cluster.timing.Timings;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -30,6 +33,9 @@ final class WindowTimer {
 
   /** For each round of the step, the index of its stage. */
   private final List<Integer> roundStageIndexes = new ArrayList<>();
+
+  /** A stage that recurs gets its number as a suffix. */
+  private final Map<String, Integer> stageCountsByName = new HashMap<>();
 
   /** The monotonic time at which the last stage ended. */
   private long stageEndMs;
@@ -91,6 +97,26 @@ final class WindowTimer {
     finishStage(name, byteCount);
   }
 
+  /** Ends a stage that has waited for {@code replies}, which are in the order of their arrival. */
+  void finishReducerStage(String name, List<ReducerCalls.Reply> replies) {
+    long startMs = stageEndMs;
+    Stage.Builder stage = addStage(name, getNowMs());
+    for (ReducerCalls.Reply reply : replies) {
+      stage.setByteCount(stage.getByteCount() + reply.answer().content().length);
+      stage
+          .addReducersBuilder()
+          .setMemberId(reply.reducerId())
+          .setDoneMs(Math.max(0, reply.arrivalTimeMs() - startMs))
+          .setWorkMs(reply.answer().workMs());
+    }
+    if (!replies.isEmpty()) {
+      setFinishingTimes(
+          stage,
+          stage.getReducersList().stream().mapToLong(ReducerTiming::getDoneMs).toArray(),
+          replies.getLast().reducerId());
+    }
+  }
+
   void finishStep() {
     if (!roundStageIndexes.isEmpty()) {
       timing.setStepMs(Math.max(1, getNowMs() - stepStartMs));
@@ -119,7 +145,19 @@ final class WindowTimer {
   private Stage.Builder addStage(String name, long endMs) {
     long durationMs = Math.max(0, endMs - stageEndMs);
     stageEndMs += durationMs;
-    return timing.addStagesBuilder().setName(name).setDurationMs(durationMs);
+    int count = stageCountsByName.merge(name, 1, Integer::sum);
+    return timing
+        .addStagesBuilder()
+        .setName(count == 1 ? name : name + "_" + count)
+        .setDurationMs(durationMs);
+  }
+
+  private static Stage.Builder setFinishingTimes(
+      Stage.Builder stage, long[] sortedTimesMs, int lastMemberId) {
+    return stage
+        .setHalfDoneMs(sortedTimesMs[Math.ceilDiv(sortedTimesMs.length, 2) - 1])
+        .setNinetyPercentDoneMs(sortedTimesMs[Math.ceilDiv(9 * sortedTimesMs.length, 10) - 1])
+        .setWaitedFor("node " + lastMemberId);
   }
 
   private void addOwnerTimings(List<OwnerTiming> owners) {
@@ -153,12 +191,10 @@ final class WindowTimer {
     long lastMs = answersMs[answersMs.length - 1];
     timing.setStages(
         stageIndex,
-        Stage.newBuilder()
-            .setName(whole.getName())
-            .setDurationMs(lastMs)
-            .setHalfDoneMs(answersMs[Math.ceilDiv(answersMs.length, 2) - 1])
-            .setNinetyPercentDoneMs(answersMs[Math.ceilDiv(9 * answersMs.length, 10) - 1])
-            .setWaitedFor("node " + sorted.getLast().getMemberId()));
+        setFinishingTimes(
+            Stage.newBuilder().setName(whole.getName()).setDurationMs(lastMs),
+            answersMs,
+            sorted.getLast().getMemberId()));
     timing.addStages(
         stageIndex + 1,
         whole.toBuilder()

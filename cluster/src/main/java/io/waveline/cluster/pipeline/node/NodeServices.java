@@ -9,6 +9,7 @@ import io.waveline.detector.shard.CounterPool;
 import io.waveline.runtime.EventLoop;
 import io.waveline.storage.blob.BlobStore;
 import io.waveline.storage.segment.SegmentStore;
+import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import java.util.function.Consumer;
 
@@ -35,6 +36,11 @@ public record NodeServices(
 
   public ClusterState state() {
     return stateLog.getState();
+  }
+
+  /** Returns the threads of the compute pool, for work that runs on it. */
+  public Parallelism getParallelism() {
+    return new Parallelism(loop.getComputeExecutor(), loop.getComputeThreadCount());
   }
 
   public int localId() {

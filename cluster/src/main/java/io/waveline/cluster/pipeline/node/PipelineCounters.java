@@ -10,4 +10,5 @@ public final class PipelineCounters {
   public long refusedBatchCount;
   public long localizedWindowCount;
   public long publicationTimeMs;
+  public long prefetchMissCount;
 }

@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -119,6 +120,28 @@ public final class StepExecutor {
         reason ->
             recordFailure(
                 new StepFailure(attempt, windowStartMs, reason, /* endedProcess= */ false)));
+  }
+
+  /**
+   * Like {@link #offload}, but starts nothing and passes on no result once {@code isOpen} is false.
+   */
+  public <T> void offloadWhileOpen(
+      long attempt,
+      long windowStartMs,
+      BooleanSupplier isOpen,
+      Supplier<T> work,
+      Consumer<T> onResult) {
+    if (isOpen.getAsBoolean()) {
+      offload(
+          attempt,
+          windowStartMs,
+          work,
+          result -> {
+            if (isOpen.getAsBoolean()) {
+              onResult.accept(result);
+            }
+          });
+    }
   }
 
   /** Runs analysis code, and passes a description of what it throws to {@code onFailure}. */

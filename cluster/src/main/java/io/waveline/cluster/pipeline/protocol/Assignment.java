@@ -22,6 +22,8 @@ import java.util.stream.IntStream;
  * @param nodes all members that were live, in order of id
  * @param shards consecutive ranges of the topology's switches, which are in locality order
  * @param zones the zone of each node, so that all build the same tree; empty if they are unknown
+ * @param reducerIndexes the node that runs each partition, which is a participant; empty if the
+ *     leader was of an earlier release
  */
 public record Assignment(
     long attempt,
@@ -31,7 +33,11 @@ public record Assignment(
     List<Shard> shards,
     List<SenderDelay> senderDelays,
     StepFailures stepFailures,
-    List<String> zones) {
+    List<String> zones,
+    List<Integer> reducerIndexes) {
+  /** Bounds the messages that a reducer receives in one exchange of counts. */
+  private static final int MAX_SUMMARY_SENDER_COUNT = 32;
+
   private static final int VERSION = 3;
 
   /** Has no step failures. */
@@ -63,12 +69,39 @@ public record Assignment(
         shards,
         senderDelays,
         stepFailures,
+        List.of(),
         List.of());
   }
 
   public Assignment withHistory(List<SenderDelay> newDelays, StepFailures newFailures) {
     return new Assignment(
-        attempt, topologyHash, nodes, localizerIndex, shards, newDelays, newFailures, zones);
+        attempt,
+        topologyHash,
+        nodes,
+        localizerIndex,
+        shards,
+        newDelays,
+        newFailures,
+        zones,
+        reducerIndexes);
+  }
+
+  public Assignment withReducers(List<Integer> newReducerIndexes) {
+    return new Assignment(
+        attempt,
+        topologyHash,
+        nodes,
+        localizerIndex,
+        shards,
+        senderDelays,
+        stepFailures,
+        zones,
+        newReducerIndexes);
+  }
+
+  /** Returns how many participants send summary parts to the reducers. */
+  public int countSummarySenders() {
+    return (int) Math.min(MAX_SUMMARY_SENDER_COUNT, listParticipantIndexes().count());
   }
 
   public Node getLocalizer() {
@@ -146,8 +179,9 @@ public record Assignment(
                 .writeVarLong(shard.loadPpm()));
     writer.writeList(senderDelays, SenderDelay::writeTo);
     stepFailures.writeTo(writer);
-    // Earlier releases ignore this last field, so they can follow the log during an upgrade.
+    // Earlier releases ignore these last fields, so they can follow the log during an upgrade.
     writer.writeList(zones, (zone, _) -> writer.writeString(zone));
+    writer.writeList(reducerIndexes, (index, _) -> writer.writeVarLong(index));
     return Compression.compress(writer.toByteArray());
   }
 
@@ -173,6 +207,7 @@ public record Assignment(
                     reader.readVarInt())),
         reader.readList(SenderDelay::readFrom),
         version == OLDEST_VERSION ? StepFailures.NONE : StepFailures.readFrom(reader),
-        reader.getRemaining() > 0 ? reader.readList(BinaryReader::readString) : List.of());
+        reader.getRemaining() > 0 ? reader.readList(BinaryReader::readString) : List.of(),
+        reader.getRemaining() > 0 ? reader.readList(BinaryReader::readVarInt) : List.of());
   }
 }

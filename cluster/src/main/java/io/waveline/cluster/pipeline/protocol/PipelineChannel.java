@@ -54,7 +54,7 @@ public final class PipelineChannel {
   }
 
   private final PeerMessenger messenger;
-  private final AnswerCache answers = new AnswerCache();
+  private final Map<Integer, AnswerCache> answersByRequesterId = new HashMap<>();
   private final Map<Integer, Set<Long>> openSequencesByChild = new HashMap<>();
   private long lastSequence;
   private boolean isCongested;
@@ -185,12 +185,14 @@ public final class PipelineChannel {
         long sequence = reader.readVarLong();
         List<Long> openSequences = reader.readList(BinaryReader::readVarLong);
         TreeRequest request = TreeRequest.readFrom(reader);
-        answers.acceptRequest(
-            request.attempt(),
-            sequence,
-            openSequences,
-            answer -> respond(message, answer),
-            responder -> receiver.onTreeRequest(request, responder));
+        answersByRequesterId
+            .computeIfAbsent(message.senderId(), _ -> new AnswerCache())
+            .acceptRequest(
+                request.attempt(),
+                sequence,
+                openSequences,
+                answer -> respond(message, answer),
+                responder -> receiver.onTreeRequest(request, responder));
       }
       case KEEP_ALIVE -> {}
       case HEARTBEAT -> {

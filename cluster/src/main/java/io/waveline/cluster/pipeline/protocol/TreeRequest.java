@@ -1,11 +1,15 @@
 package io.waveline.cluster.pipeline.protocol;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.InvalidInputException;
 
-/** A request that the localizer sends down the tree to every owner. */
+/** A request that the localizer sends down the tree to every owner, or one to a single reducer. */
 @SuppressWarnings("ArrayRecordComponent")
-public record TreeRequest(Type type, long attempt, long windowStartMs, byte[] query) {
+public record TreeRequest(
+    Type type, long attempt, long windowStartMs, RequestControl control, byte[] query) {
+
   /** The declaration order defines the codes. */
   public enum Type {
     /** Answered, with nothing, by an owner that has applied all commits before the window. */
@@ -27,7 +31,47 @@ public record TreeRequest(Type type, long attempt, long windowStartMs, byte[] qu
     /** Answered by each owner with its {@code OwnerTimings} of a window whose step has ended. */
     TIMINGS,
     /** Answered by each participant as {@link HeaderRequests} describes. */
-    CLOSING_HEADERS
+    CLOSING_HEADERS,
+    /** Carries a sender's summary parts for the partitions of one reducer. */
+    SUMMARY_PARTS,
+    /**
+     * Answered by any participant at once, so that a sender reports a cut connection before it
+     * needs it.
+     */
+    REDUCER_PROBE,
+    /** Makes a reducer load the state of its partitions before the window. */
+    LOAD_PARTITIONS,
+    /**
+     * Carries the localizer's requests to a reducer's partitions, and is answered with their
+     * replies.
+     */
+    PARTITION_ROUND,
+    /** Makes a reducer store the state after the window, and is answered with its hashes. */
+    EXPORT_STATE,
+    /** Answered by a reducer once that state is stored. */
+    STATE_RECEIPT;
+
+    public boolean isForReducer() {
+      return compareTo(SUMMARY_PARTS) >= 0;
+    }
+  }
+
+  public TreeRequest(Type type, long attempt, long windowStartMs, byte[] query) {
+    this(type, attempt, windowStartMs, RequestControl.getDefaultInstance(), query);
+  }
+
+  public TreeRequest withQuery(byte[] newQuery) {
+    return new TreeRequest(type, attempt, windowStartMs, control, newQuery);
+  }
+
+  /** Returns a request for counts whose summaries are split, and sent to the reducers. */
+  public TreeRequest withExchange(long exchangeId) {
+    return new TreeRequest(
+        type,
+        attempt,
+        windowStartMs,
+        control.toBuilder().addExchangeIds(exchangeId).build(),
+        query);
   }
 
   public static TreeRequest withoutQuery(Type type, long attempt, long windowStartMs) {
@@ -41,6 +85,7 @@ public record TreeRequest(Type type, long attempt, long windowStartMs, byte[] qu
         .writeByte(type.ordinal())
         .writeVarLong(attempt)
         .writeLong(windowStartMs)
+        .writeBytes(control.toByteArray())
         .writeVarLong(query.length);
   }
 
@@ -50,6 +95,16 @@ public record TreeRequest(Type type, long attempt, long windowStartMs, byte[] qu
         Type.values()[reader.readByte()],
         reader.readVarLong(),
         reader.readLong(),
+        parseControl(reader.readBytes()),
         reader.readBytes());
+  }
+
+  private static RequestControl parseControl(byte[] encoded) {
+    try {
+      return RequestControl.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException failure) {
+      throw new InvalidInputException(
+          "invalid control fields of a request: " + failure.getMessage());
+    }
   }
 }

@@ -98,14 +98,14 @@ public final class LocalAnalyses {
   }
 
   /** See {@link LocalAnalysis#takePartialSummary}. */
-  void takePartialSummary(long startMs, Consumer<byte[]> onSummary) {
-    analyses.computeIfAbsent(startMs, this::createAnalysis).takePartialSummary(onSummary);
+  void takePartialSummary(long startMs, Consumer<List<byte[]>> onSummaries) {
+    analyses.computeIfAbsent(startMs, this::createAnalysis).takePartialSummary(onSummaries);
   }
 
   /** Requires that the window is frozen. */
-  void answerQuery(long startMs, byte[] query, Consumer<byte[]> onSummary) {
+  void answerQuery(long startMs, byte[] query, Consumer<List<byte[]>> onSummaries) {
     releaseWindowsBefore(startMs);
-    analyses.computeIfAbsent(startMs, this::createAnalysis).answerQuery(query, onSummary);
+    analyses.computeIfAbsent(startMs, this::createAnalysis).answerQuery(query, onSummaries);
   }
 
   /** Stops or resumes the work that no query waits for. */

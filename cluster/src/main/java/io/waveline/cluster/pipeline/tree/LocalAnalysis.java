@@ -6,7 +6,6 @@ import io.waveline.cluster.pipeline.protocol.OwnerLoad;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.WindowInputVersions;
 import io.waveline.common.Windows;
-import io.waveline.detector.step.Summaries;
 import io.waveline.window.WindowContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -154,57 +153,57 @@ final class LocalAnalysis {
   }
 
   /**
-   * Passes the counts so far to {@code onSummary} once all routes are there, or no bytes if the
-   * query comes first.
+   * Passes the counts so far to {@code onSummaries} once all routes are there, or none if the query
+   * comes first.
    */
-  void takePartialSummary(Consumer<byte[]> onSummary) {
+  void takePartialSummary(Consumer<List<byte[]>> onSummaries) {
     List<WorkerQueue> counting =
         workers.values().stream().filter(worker -> !worker.isQueried()).toList();
     if (counting.isEmpty()) {
-      onSummary.accept(new byte[0]);
+      onSummaries.accept(List.of());
     } else if (context == null || !context.hasAllRoutes()) {
-      onAllRoutes = () -> takePartialSummary(onSummary);
-      cancelPartialRequest = () -> onSummary.accept(new byte[0]);
+      onAllRoutes = () -> takePartialSummary(onSummaries);
+      cancelPartialRequest = () -> onSummaries.accept(List.of());
     } else {
       cancelPartialRequest = () -> {};
-      gatherSummaries(counting, WorkerQueue::takePartialSummary, onSummary);
+      gatherSummaries(counting, WorkerQueue::takePartialSummary, onSummaries);
     }
   }
 
-  /** Passes the workers' merged answers to {@code onSummary}, or no bytes if there are none. */
-  void answerQuery(byte[] query, Consumer<byte[]> onSummary) {
+  /** Passes the workers' answers to {@code onSummaries}. */
+  void answerQuery(byte[] query, Consumer<List<byte[]>> onSummaries) {
 
     cancelPartialRequest.run();
     cancelPartialRequest = () -> {};
     if (workers.isEmpty()) {
-      onSummary.accept(new byte[0]);
+      onSummaries.accept(List.of());
       return;
     }
     if (context == null || !context.hasAllRoutes()) {
-      onAllRoutes = () -> answerQuery(query, onSummary);
+      onAllRoutes = () -> answerQuery(query, onSummaries);
       return;
     }
     long startMs = services.loop().getMonotonicMs();
-    Consumer<byte[]> onMerged =
-        summary -> {
+    Consumer<List<byte[]>> onAnswers =
+        summaries -> {
           LOG.debug(
               "window {}: {} workers answered ({} bytes) in {} ms",
               windowStartMs,
               workers.size(),
-              summary.length,
+              summaries.stream().mapToLong(summary -> summary.length).sum(),
               services.loop().getMonotonicMs() - startMs);
-          onSummary.accept(summary);
+          onSummaries.accept(summaries);
         };
     gatherSummaries(
         List.copyOf(workers.values()),
         (worker, callback) -> worker.answerQuery(query, callback),
-        onMerged);
+        onAnswers);
   }
 
   private void gatherSummaries(
       List<WorkerQueue> sources,
       BiConsumer<WorkerQueue, Consumer<List<byte[]>>> request,
-      Consumer<byte[]> onMerged) {
+      Consumer<List<byte[]>> onSummaries) {
     List<List<byte[]>> answers = new ArrayList<>();
     for (WorkerQueue worker : sources) {
       request.accept(
@@ -212,19 +211,9 @@ final class LocalAnalysis {
           answer -> {
             answers.add(answer);
             if (answers.size() == sources.size()) {
-              mergeSummaries(answers.stream().flatMap(List::stream).toList(), onMerged);
+              onSummaries.accept(answers.stream().flatMap(List::stream).toList());
             }
           });
-    }
-  }
-
-  private void mergeSummaries(List<byte[]> summaries, Consumer<byte[]> onMerged) {
-    if (summaries.size() > 1) {
-      services
-          .stepExecutor()
-          .offload(attempt, windowStartMs, () -> Summaries.merge(summaries), onMerged);
-    } else {
-      onMerged.accept(summaries.isEmpty() ? new byte[0] : summaries.getFirst());
     }
   }
 

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Reduces a query to what the owners in the subtree of one child need. */
 final class SubtreeQueries {
@@ -34,17 +33,12 @@ final class SubtreeQueries {
             request.query(),
             switchesByChildId.computeIfAbsent(childId, this::findSwitches),
             hasSameTopology.test(request.windowStartMs()));
-    return new TreeRequest(request.type(), request.attempt(), request.windowStartMs(), query);
+    return request.withQuery(query);
   }
 
   private List<IndexRange> findSwitches(int childId) {
-    List<List<Assignment.Node>> zones = assignment.groupParticipantsByZone();
-    List<Integer> participantIds =
-        zones.stream().flatMap(List::stream).map(Assignment.Node::id).toList();
     Set<Integer> subtreeIds =
-        listSubtree(participantIds.indexOf(childId), zones.stream().map(List::size).toList())
-            .map(participantIds::get)
-            .collect(Collectors.toSet());
+        new TreeShape(assignment).listSubtreeIds(childId).collect(Collectors.toSet());
     List<Assignment.Shard> shards = assignment.shards();
     return IntStream.range(0, shards.size())
         .filter(
@@ -54,12 +48,5 @@ final class SubtreeQueries {
             shard ->
                 new IndexRange(assignment.getFirstSwitch(shard), shards.get(shard).endSwitch()))
         .toList();
-  }
-
-  private static Stream<Integer> listSubtree(int index, List<Integer> zoneSizes) {
-    return Stream.concat(
-        Stream.of(index),
-        TreePosition.locateInZones(index, zoneSizes).childIndexes().stream()
-            .flatMap(child -> listSubtree(child, zoneSizes)));
   }
 }

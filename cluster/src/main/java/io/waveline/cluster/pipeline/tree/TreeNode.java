@@ -2,12 +2,16 @@ package io.waveline.cluster.pipeline.tree;
 
 import io.waveline.cluster.pipeline.ingest.ShardOwner;
 import io.waveline.cluster.pipeline.node.NodeServices;
+import io.waveline.cluster.pipeline.node.StragglerTimeout;
 import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.AttemptReport.Cause;
 import io.waveline.cluster.pipeline.protocol.AttemptReport.Suspicion;
 import io.waveline.cluster.pipeline.protocol.HeaderRequests;
 import io.waveline.cluster.pipeline.protocol.PipelineChannel;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
+import io.waveline.cluster.pipeline.reducer.Reducer;
+import io.waveline.cluster.pipeline.reducer.ReducerChannel;
+import io.waveline.cluster.pipeline.reducer.ReducerPlacement;
 import io.waveline.cluster.timing.SpeedComparison;
 import io.waveline.cluster.timing.Timing.SpeedProbe;
 import io.waveline.cluster.timing.Timing.SpeedProbes;
@@ -15,6 +19,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.detector.step.Localizer;
 import io.waveline.detector.step.Summaries;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,21 +30,18 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's position in one attempt's tree, whose root is the localizer. It passes each request
- * to its children, executes it locally, and answers with the combined results.
+ * to its children, executes it locally, and answers with the combined results. In an exchange of
+ * counts, the members near the root send the partitions' parts to the reducers instead.
  *
  * <p>Requests are repeated only during congestion. After any other failure the node reports its
  * suspects until the leader starts a new attempt, which is cheap because owners keep their batches.
  */
 public final class TreeNode {
-
-  /** How long a participant may lag behind the faster half of its siblings, unless it is busy. */
-  private static final long STRAGGLER_TIMEOUT_MS = 12_000;
-
-  /** Added for each level below a node, so that the straggler's own parent notices it first. */
-  private static final long STRAGGLER_TIMEOUT_PER_LEVEL_MS = 5_000;
 
   /** Below this CPU time for each unit of time, the compute pool is idle or blocked. */
   private static final double MIN_BUSY_THREAD_COUNT = 0.05;
@@ -52,7 +54,14 @@ public final class TreeNode {
 
   private final List<Integer> childIds;
   private final SubtreeQueries subtreeQueries;
-  private final long stragglerTimeoutMs;
+  private final StragglerTimeout stragglerTimeout;
+  private final Reducer reducer;
+
+  /** The members that split summaries, and this node's part in that if it is one of them. */
+  private final Set<Integer> senderIds;
+
+  private final @Nullable SummarySender sender;
+
   private final Set<Gather> gathers = new LinkedHashSet<>();
   private final Set<Suspicion> suspicions = new LinkedHashSet<>();
   private final NavigableSet<Long> frozenWindows = new TreeSet<>();
@@ -78,28 +87,91 @@ public final class TreeNode {
     final Map<Integer, byte[]> resultsById = new LinkedHashMap<>();
     final Map<Integer, Long> lagsMs;
 
+    /** The summaries that this node splits, or null if it has done so or does not. */
+    @Nullable List<byte[]> wholeSummaries;
+
+    List<byte[]> localSummaries = List.of();
+    boolean isSplitting;
+
     Gather(TreeRequest request, Consumer<Optional<List<byte[]>>> responder) {
       this.request = request;
       this.responder = responder;
       this.lagsMs = request.type() == TreeRequest.Type.QUERY ? stepLagsMs : new HashMap<>();
       pendingIds.add(services.localId());
+      if (sender != null && request.control().getExchangeIdsCount() > 0) {
+        wholeSummaries = new ArrayList<>();
+      }
+    }
+
+    void addLocalSummaries(List<byte[]> summaries) {
+      if (wholeSummaries != null) {
+        wholeSummaries.addAll(summaries);
+        addResult(services.localId(), new byte[0]);
+      } else if (isRoot) {
+        // The step reads them on all threads, which takes less time than merging them on one.
+        localSummaries = summaries;
+        addResult(services.localId(), new byte[0]);
+      } else {
+        combineResults(
+            request,
+            summaries,
+            merged -> merged.ifPresent(summary -> addResult(services.localId(), summary)));
+      }
     }
 
     void addResult(int memberId, byte[] result) {
       if (closed || !pendingIds.remove(memberId)) {
         return;
       }
-      if (result.length > 0) {
+
+      if (result.length > 0 && wholeSummaries != null && hasWholeSummary(memberId)) {
+        wholeSummaries.add(result);
+      } else if (result.length > 0) {
         resultsById.put(memberId, result);
       }
-      if (!pendingIds.isEmpty()) {
+      splitIfComplete();
+      respondIfComplete();
+    }
+
+    private boolean hasWholeSummary(int memberId) {
+      return memberId == services.localId() || !senderIds.contains(memberId);
+    }
+
+    /** The parts for the reducers do not wait for the children that send their own. */
+    private void splitIfComplete() {
+      List<byte[]> summaries = wholeSummaries;
+      if (sender == null
+          || summaries == null
+          || pendingIds.stream().anyMatch(this::hasWholeSummary)) {
         return;
       }
+
+      wholeSummaries = null;
+      isSplitting = true;
+      sender.sendParts(
+          request,
+          summaries,
+          localizerPart -> {
+            isSplitting = false;
+            if (localizerPart.length > 0) {
+              resultsById.put(services.localId(), localizerPart);
+            }
+            respondIfComplete();
+          });
+    }
+
+    private void respondIfComplete() {
+      if (!pendingIds.isEmpty() || isSplitting) {
+        return;
+      }
+
       gathers.remove(this);
       if (request.type() == TreeRequest.Type.BENCHMARK) {
         renewTimeoutsOfBusyMembers(resultsById);
       }
-      responder.accept(Optional.of(List.copyOf(resultsById.values())));
+      responder.accept(
+          Optional.of(
+              Stream.concat(localSummaries.stream(), resultsById.values().stream()).toList()));
       if (request.type() == TreeRequest.Type.QUERY) {
         analyses.setPaused(false);
       }
@@ -112,14 +184,15 @@ public final class TreeNode {
   /**
    * Joins the tree of {@code assignment}, in which this node must be a participant.
    *
-   * @param failedAttemptCount attempts since the last commit. They extend the straggler timeout, so
-   *     that an overloaded cluster finishes its window instead of restarting it forever.
+   * @param failedAttemptCount see {@link StragglerTimeout#of}
    */
   public TreeNode(
       NodeServices services,
       PipelineChannel channel,
       ShardOwner owner,
       LocalAnalyses analyses,
+      ReducerChannel reducers,
+      ReducerPlacement placement,
       Assignment assignment,
       int failedAttemptCount) {
     this.services = services;
@@ -132,13 +205,15 @@ public final class TreeNode {
     this.cpuSampleTimeMs = services.loop().getMonotonicMs();
     this.answerTimes = new AnswerTimes(services.localId());
 
-    List<List<Assignment.Node>> zones = assignment.groupParticipantsByZone();
-    List<Integer> participantIds =
-        zones.stream().flatMap(List::stream).map(Assignment.Node::id).toList();
-    TreePosition location =
-        TreePosition.locateInZones(
-            participantIds.indexOf(services.localId()), zones.stream().map(List::size).toList());
-    this.childIds = location.childIndexes().stream().map(participantIds::get).toList();
+    TreeShape shape = new TreeShape(assignment);
+    this.childIds = shape.listChildIds(services.localId());
+    this.senderIds =
+        placement.isCentral(assignment.getLocalizer().id()) ? Set.of() : shape.findSenderIds();
+    this.sender =
+        senderIds.contains(services.localId())
+            ? new SummarySender(services, reducers, placement)
+            : null;
+    this.reducer = reducers.getLocalReducer();
     // Another node than the root may not have applied a change of the topology yet.
     this.subtreeQueries =
         new SubtreeQueries(
@@ -146,12 +221,14 @@ public final class TreeNode {
             startMs ->
                 isRoot
                     && services.state().getTopologyHash(startMs).equals(assignment.topologyHash()));
-    this.stragglerTimeoutMs =
-        services.messenger().scaleTimeout(STRAGGLER_TIMEOUT_MS)
-            + STRAGGLER_TIMEOUT_MS * failedAttemptCount / 2
-            + STRAGGLER_TIMEOUT_PER_LEVEL_MS * location.height();
+    this.stragglerTimeout =
+        StragglerTimeout.of(services, failedAttemptCount, shape.getHeight(services.localId()));
+
     // Opens the connections of all levels at once, instead of one level after another.
     childIds.forEach(channel::sendKeepAlive);
+    if (sender != null) {
+      sender.probeConnections(attempt, senderIds);
+    }
   }
 
   public List<Suspicion> listSuspicions() {
@@ -217,7 +294,8 @@ public final class TreeNode {
         analyses.setModel(request.windowStartMs(), request.query());
         onResult.accept(new byte[0]);
       }
-      case PARTIAL_COUNTS -> analyses.takePartialSummary(request.windowStartMs(), onResult);
+      case PARTIAL_COUNTS ->
+          analyses.takePartialSummary(request.windowStartMs(), gather::addLocalSummaries);
       case FREEZE -> {
         if (frozenWindows.isEmpty() && services.state().getLastWindow() == null) {
           // No model precedes the first query, which waits for the localizer's own route tables.
@@ -233,7 +311,7 @@ public final class TreeNode {
       case QUERY -> {
         // Otherwise the freeze request was lost with its connection, which the parent is reporting.
         if (frozenWindows.contains(request.windowStartMs())) {
-          answerQuery(request, onResult);
+          answerQuery(request, gather::addLocalSummaries);
         }
       }
       case BENCHMARK -> measureSpeed(onResult);
@@ -256,6 +334,8 @@ public final class TreeNode {
               new BinaryWriter()
                   .writeLong(owner.findNextWindowMs(request.windowStartMs()))
                   .toByteArray());
+      default ->
+          throw new IllegalArgumentException("the tree has no request of type " + request.type());
     }
   }
 
@@ -286,10 +366,10 @@ public final class TreeNode {
     Set<Integer> awaitedIds = new LinkedHashSet<>();
     for (Gather gather : gathers) {
       awaitedIds.addAll(gather.pendingIds);
-      int participantCount = childIds.size() + 1;
-      if (participantCount - gather.pendingIds.size() >= Math.max(1, participantCount / 2)) {
+      if (StragglerTimeout.isLagging(gather.pendingIds, childIds.size() + 1)) {
         for (int id : gather.pendingIds) {
-          if (gather.lagsMs.merge(id, NodeServices.TICK_MS, Long::sum) >= stragglerTimeoutMs) {
+          if (gather.lagsMs.merge(id, NodeServices.TICK_MS, Long::sum)
+              >= stragglerTimeout.durationMs()) {
             suspicions.add(new Suspicion(id, Cause.STALLED));
           }
         }
@@ -300,6 +380,9 @@ public final class TreeNode {
 
   public void close() {
     closed = true;
+    if (sender != null) {
+      sender.close();
+    }
     gathers.forEach(gather -> gather.responder.accept(Optional.empty()));
     gathers.clear();
   }
@@ -308,21 +391,21 @@ public final class TreeNode {
    * Later windows leave the cores to the query, and to the transfer of a short round's answers. In
    * the longest round they go on while slower owners finish.
    */
-  private void answerQuery(TreeRequest request, Consumer<byte[]> onResult) {
+  private void answerQuery(TreeRequest request, Consumer<List<byte[]>> onSummaries) {
     long startMs = request.windowStartMs();
     long receivedMs = services.loop().getMonotonicMs();
     analyses.setPaused(true);
     analyses.answerQuery(
         startMs,
         request.query(),
-        summary -> {
+        summaries -> {
           if (analyses.hasShards()) {
             answerTimes.recordAnswer(
                 startMs,
                 services.loop().getMonotonicMs() - receivedMs,
                 analyses.estimateDurationMs(startMs));
           }
-          onResult.accept(summary);
+          onSummaries.accept(summaries);
           if (stepRoundCount < Localizer.LONGEST_ROUND) {
             analyses.setPaused(false);
           }
@@ -361,10 +444,13 @@ public final class TreeNode {
   private boolean hasPendingWork() {
     return isRoot
         || runningMergeCount > 0
+        || reducer.hasPendingRequest()
         || gathers.stream()
             .anyMatch(
                 gather ->
-                    isSummarized(gather.request) && gather.pendingIds.contains(services.localId()));
+                    gather.isSplitting
+                        || (isSummarized(gather.request)
+                            && gather.pendingIds.contains(services.localId())));
   }
 
   private static boolean isSummarized(TreeRequest request) {

@@ -131,7 +131,7 @@ public final class WindowVerifier {
       InProcessStep localizer =
           services
               .stepFactory()
-              .createLocalizer(
+              .createInProcessStep(
                   context,
                   CheckpointBlobs.joinBlobs(inputs.getCheckpointBlobs())
                       .map(Checkpoint::encode)

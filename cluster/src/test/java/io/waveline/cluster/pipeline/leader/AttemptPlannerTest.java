@@ -81,6 +81,6 @@ class AttemptPlannerTest {
   }
 
   private static AttemptPlanner createPlanner() {
-    return new AttemptPlanner(ContentHash.of(new byte[0]), TestFabric.TOPOLOGY);
+    return new AttemptPlanner(ContentHash.of(new byte[0]), TestFabric.TOPOLOGY, 1);
   }
 }

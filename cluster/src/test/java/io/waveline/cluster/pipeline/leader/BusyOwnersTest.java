@@ -38,7 +38,8 @@ class BusyOwnersTest {
               .toList(),
           List.of(),
           StepFailures.NONE,
-          MEMBERS.stream().map(node -> node.member().zone()).toList());
+          MEMBERS.stream().map(node -> node.member().zone()).toList(),
+          List.of());
 
   private final NodeSpeeds speeds = new NodeSpeeds();
 

@@ -47,7 +47,8 @@ class SubtreeQueriesTest {
               .toList(),
           List.of(),
           StepFailures.NONE,
-          IntStream.range(0, NODE_COUNT).mapToObj(index -> "zone" + index % 3).toList());
+          IntStream.range(0, NODE_COUNT).mapToObj(index -> "zone" + index % 3).toList(),
+          List.of());
   private final Map<Integer, byte[]> queriesById = new HashMap<>();
 
   @Test
