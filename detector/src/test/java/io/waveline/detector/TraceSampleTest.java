@@ -22,8 +22,12 @@ import io.waveline.detector.scoring.PeerModel;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.shard.CountScan;
 import io.waveline.detector.shard.CounterPool;
+import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Link;
+import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.TopologyBuilder;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.RoutingHistory;
@@ -235,6 +239,29 @@ class TraceSampleTest {
     assertThat(sample.computeWeight(0)).isEqualTo(16);
     assertThat(sample.computeWeight(1e5f)).isEqualTo(16);
     assertThat(sample.computeWeight(1e7f)).isEqualTo(1);
+  }
+
+  @Test
+  void aSecondSwitchInEachRackKeepsTheStride() {
+    assertThat(TraceSample.select(createRack(1), 6_000_000, 1e5).stride()).isEqualTo(4);
+    assertThat(TraceSample.select(createRack(2), 6_000_000, 1e5).stride()).isEqualTo(4);
+  }
+
+  /** Returns one rack whose switches have 40,000 uplinks each. */
+  private static Topology createRack(int switchCount) {
+    TopologyBuilder builder = new TopologyBuilder();
+    builder.addDevice(Device.ofHost("host", "", IpAddress.ofIpv4(1)));
+    for (int index = 0; index <= switchCount; index++) {
+      builder.addDevice(
+          new Device("s" + index, "tor", "", null, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0));
+    }
+    for (int index = 1; index <= switchCount; index++) {
+      builder.addLink(new Link("H" + index, "host", index, "s" + index, 1, 10));
+      for (int ifindex = 40_000 * index; ifindex < 40_000 * (index + 1); ifindex++) {
+        builder.addLink(new Link("U" + ifindex, "s" + index, ifindex, "s0", ifindex, 10));
+      }
+    }
+    return builder.build();
   }
 
   private LinkCounts countLinks(TraceSample sample, int workerCount) {

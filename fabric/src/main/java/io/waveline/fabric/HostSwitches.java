@@ -27,6 +27,7 @@ public final class HostSwitches {
   private final int[] rows;
   private final BitSet multihomedLinks = new BitSet();
   private boolean hasManySwitches;
+  private int attachmentCount;
 
   HostSwitches(Topology topology) {
     this.topology = topology;
@@ -46,6 +47,7 @@ public final class HostSwitches {
           attached.length > 2 || topology.getPortCount(host) > attached.length
               ? IRREGULAR
               : searchPorts(host, rows[offset + SECOND_SWITCH]);
+      attachmentCount += attached.length;
       hasManySwitches |= attached.length > 2;
       rows[offset + GROUP] =
           attached.length == 1
@@ -58,6 +60,11 @@ public final class HostSwitches {
     }
   }
 
+  /** Returns the mean number of switches that a host has links to. */
+  public double getMeanSwitchCount() {
+    return rows.length == 0 ? 1 : (double) attachmentCount / topology.getHostCount();
+  }
+
   /** Returns whether any host has more than two switches. */
   public boolean hasManySwitches() {
     return hasManySwitches;
@@ -65,7 +72,7 @@ public final class HostSwitches {
 
   /**
    * Reads the second switch of each of {@code hosts}, in a loop whose cache misses overlap. The
-   * result is arbitrary for an unknown host.
+   * result is arbitrary for an unknown host. It requires {@link Topology#hasMultihomedHosts}.
    */
   public void readSecondSwitches(int[] hosts, int count, int[] switches) {
     readField(SECOND_SWITCH, hosts, count, switches);

@@ -378,7 +378,6 @@ public final class Topology {
         || bundles.findBundle(2 * link + 1) != NONE;
   }
 
-  /** Requires {@link #hasMultihomedHosts}. */
   public HostSwitches getHostSwitches() {
     return hostSwitches;
   }
