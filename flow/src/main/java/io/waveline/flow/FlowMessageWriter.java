@@ -184,6 +184,8 @@ public final class FlowMessageWriter {
       buffer = new byte[2 * capacity];
     }
     byte[] buffer = this.buffer;
+    boolean hasSecondBase = recordCount > 0 && rows.selectSecondBase();
+    int version = hasSecondBase ? MessageLayout.SECOND_BASE_VERSION : selectVersion();
     int flags = IpAddress.isIpv4(exporterHigh, exporterLow) ? 0 : MessageLayout.IPV6_EXPORTER;
     int length = writeAddress(MessageLayout.EXPORTER_OFFSET, exporterHigh, exporterLow);
     if ((version4Flags & MessageLayout.HAS_UPTIME) != 0) {
@@ -203,13 +205,17 @@ public final class FlowMessageWriter {
     if (counters.size() + drops.size() + names.size() > 0) {
       flags |= MessageLayout.HAS_COUNTERS;
       length = CounterSection.COUNTERS.writeEntries(counters, buffer, length);
-      if (selectVersion() > MessageLayout.EXTENDED_VERSION) {
+      if (version > MessageLayout.EXTENDED_VERSION) {
         length = CounterSection.DROPS.writeEntries(drops, buffer, length);
         length = CounterSection.NAMES.writeEntries(names, buffer, length);
       }
     }
     if (recordCount > 0) {
       length = rows.writeTo(buffer, length);
+      if (hasSecondBase) {
+        length = rows.writeSelectors(buffer, length);
+        length = writeAddress(length, rows.getSecondBaseHigh(), rows.getSecondBaseLow());
+      }
       flags |=
           IpAddress.isIpv4(rows.getBaseHigh(), rows.getBaseLow())
               ? 0
@@ -217,7 +223,7 @@ public final class FlowMessageWriter {
       LittleEndian.putLong(buffer, length, rows.getAttributeBase());
       length = writeAddress(length + Long.BYTES, rows.getBaseHigh(), rows.getBaseLow());
     }
-    writeHeader(length, flags, payloadHash);
+    writeHeader(version, length, flags, payloadHash);
     LittleEndian.putShort(buffer, MessageLayout.RECORD_COUNT_OFFSET, recordCount);
     LittleEndian.putShort(buffer, MessageLayout.SEQUENCE_INCREMENT_OFFSET, sequenceIncrement);
     LittleEndian.putShort(buffer, MessageLayout.UNDECODED_BYTES_OFFSET, undecodedBytes);
@@ -226,7 +232,7 @@ public final class FlowMessageWriter {
 
   private int selectVersion() {
     if (rows.hasSampleDetails() || drops.size() + names.size() > 0) {
-      return MessageLayout.VERSION;
+      return MessageLayout.DETAILS_VERSION;
     }
     if ((getRecordFlags() & MessageLayout.EXTENDED_FLAGS_MASK) != 0
         || leaseToken != LeaseToken.NONE) {
@@ -235,9 +241,9 @@ public final class FlowMessageWriter {
     return version4Flags != 0 ? MessageLayout.SENDER_STATE_VERSION : MessageLayout.DEFAULT_VERSION;
   }
 
-  private void writeHeader(int length, int flags, long payloadHash) {
+  private void writeHeader(int version, int length, int flags, long payloadHash) {
     byte[] buffer = this.buffer;
-    LittleEndian.putInt(buffer, 0, length << 8 | selectVersion());
+    LittleEndian.putInt(buffer, 0, length << 8 | version);
     buffer[MessageLayout.PROTOCOL_OFFSET] = (byte) protocol.getCode();
     buffer[MessageLayout.FLAGS_OFFSET] = (byte) (flags | version4Flags);
     LittleEndian.putShort(buffer, MessageLayout.SOURCE_PORT_OFFSET, sourcePort);

@@ -18,15 +18,25 @@ import io.waveline.common.LittleEndian;
  *    if flagged: counter sample count u16 | counter samples
  *    with that flag, from version 6: drop notification count u16 | drop notifications
  *    with that flag, from version 6: interface name count u16 | interface names
- *    if there are records: widths u8 x 13 | rows | mantissas | attribute base u64 | address base
+ *    if there are records: widths u8 x 13 | rows | mantissas
+ *      in version 7: a bit for each row that has the second address base | second address base
+ *      attribute base u64 | address base
  * </pre>
  */
 final class MessageLayout {
   /**
+   * Has a second address base, of the other family. Only messages that use it have this version.
+   */
+  static final int SECOND_BASE_VERSION = 7;
+
+  /** Of one IPv4 and one IPv6 address. */
+  static final int BOTH_BASES_LENGTH = 20;
+
+  /**
    * Adds drop notifications, interface names, and {@link SampleDetails} in the high half of {@link
    * #TCP_SEQUENCE}.
    */
-  static final int VERSION = 6;
+  static final int DETAILS_VERSION = 6;
 
   /** Adds {@link #EXTENDED_ATTRIBUTES} and {@link #HAS_REVERSE_ROWS}. */
   static final int EXTENDED_VERSION = 5;

@@ -58,8 +58,15 @@ public final class RecordUnpacker {
     rows.wrap(message.getData(), message.getRecordSectionOffset(), columns.size, rowCount);
     rows.readKeys(message.getAddressBaseLow(), message.getAttributeBase(), columns, attributeWords);
     rows.readAgesAndInterfaces(columns, columns.endUs);
-    rows.readNumbers(message.getBasesOffset(), columns, columns.sourcePort, columns.startUs);
+    rows.readNumbers(message.getMantissasEnd(), columns, columns.sourcePort, columns.startUs);
     rows.readRareFields(message.getAddressBaseHigh(), columns);
+    if (message.hasSecondBase()) {
+      rows.applySecondBase(
+          message.getMantissasEnd(),
+          message.getAddressBaseHigh() ^ message.getSecondBaseHigh(),
+          message.getAddressBaseLow() ^ message.getSecondBaseLow(),
+          columns);
+    }
 
     long exportTimeMs = message.getExportTimeMs();
     Arrays.fill(

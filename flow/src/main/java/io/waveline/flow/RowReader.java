@@ -92,9 +92,9 @@ final class RowReader {
 
   /**
    * Reads the octets, the packets, the durations, and both ports as one value. Mantissas that a
-   * wrong exponent puts beyond {@code basesOffset} are read from that offset.
+   * wrong exponent puts beyond {@code mantissasEnd} are read from that offset.
    */
-  void readNumbers(int basesOffset, RecordColumns columns, int[] ports, long[] durations) {
+  void readNumbers(int mantissasEnd, RecordColumns columns, int[] ports, long[] durations) {
     long[] octets = columns.octets;
     long[] packets = columns.packets;
     // The column of durations first takes the exponents, one in each byte.
@@ -112,7 +112,7 @@ final class RowReader {
     }
 
     int position = ((endRow - firstRow) * rowBits + 7) & ~7;
-    int limit = (basesOffset - rowsOffset) * Byte.SIZE;
+    int limit = (mantissasEnd - rowsOffset) * Byte.SIZE;
     for (int row = firstRow; row < endRow; row++) {
       int exponents = (int) durations[row];
       int width = (exponents * 0x010101) >>> 16 & 0xff;
@@ -133,8 +133,7 @@ final class RowReader {
   /** Reads the fields that most messages lack, into columns that are zero otherwise. */
   void readRareFields(long baseHigh, RecordColumns columns) {
     if ((baseHigh | getWidth(SOURCE_HIGH) | getWidth(DESTINATION_HIGH)) != 0) {
-      readField(SOURCE_HIGH, baseHigh, columns.sourceHigh);
-      readField(DESTINATION_HIGH, baseHigh, columns.destinationHigh);
+      readHighHalves(baseHigh, columns.sourceHigh, columns.destinationHigh);
     }
     int width = getWidth(TCP_SEQUENCE);
     if (width > 0) {
@@ -146,6 +145,51 @@ final class RowReader {
         columns.sampleDetails[row] = (int) (sampleFields >>> Integer.SIZE);
       }
     }
+  }
+
+  private void readHighHalves(long base, long[] sources, long[] destinations) {
+    int sourceWidth = getWidth(SOURCE_HIGH);
+    int destinationWidth = getWidth(DESTINATION_HIGH);
+    if (sourceWidth + destinationWidth > MAX_SINGLE_ACCESS_BITS) {
+      readField(SOURCE_HIGH, base, sources);
+      readField(DESTINATION_HIGH, base, destinations);
+      return;
+    }
+    for (int row = firstRow, position = getPosition(SOURCE_HIGH);
+        row < endRow;
+        row++, position += rowBits) {
+      long word = readWord(position);
+      sources[row] = base ^ keepLowBits(word, sourceWidth);
+      destinations[row] = base ^ keepLowBits(word >>> sourceWidth, destinationWidth);
+    }
+  }
+
+  /** Changes the addresses of the selected rows from the first base to the second. */
+  void applySecondBase(
+      int selectorsOffset, long highDifference, long lowDifference, RecordColumns columns) {
+    for (int row = firstRow; row < endRow; row++) {
+      long mask = readSelectorMask(selectorsOffset, row - firstRow);
+      columns.sourceLow[row] ^= lowDifference & mask;
+      columns.destinationLow[row] ^= lowDifference & mask;
+      columns.sourceHigh[row] ^= highDifference & mask;
+      columns.destinationHigh[row] ^= highDifference & mask;
+    }
+  }
+
+  /** Returns -1 if the message's row {@code index} has the second base, otherwise 0. */
+  long readSelectorMask(int selectorsOffset, int index) {
+    return -(data[selectorsOffset + (index >>> 3)] >>> (index & 7) & 1);
+  }
+
+  /** Returns the fields as they are stored, row after row. */
+  long[] readAllFields() {
+    long[] values = new long[(endRow - firstRow) * FIELD_COUNT];
+    for (int index = 0, position = 0; index < values.length; ) {
+      for (int field = 0; field < FIELD_COUNT; position += getWidth(field++)) {
+        values[index++] = readBits(position, getWidth(field));
+      }
+    }
+    return values;
   }
 
   private void readField(int field, long base, long[] values) {

@@ -22,6 +22,8 @@ import static io.waveline.flow.MessageLayout.SOURCE_HIGH;
 import static io.waveline.flow.MessageLayout.SOURCE_LOW;
 import static io.waveline.flow.MessageLayout.TCP_SEQUENCE;
 
+import io.waveline.common.IpAddress;
+import io.waveline.common.LittleEndian;
 import java.util.Arrays;
 
 /** Stages the records of one message, and packs them once the width of each field is known. */
@@ -54,12 +56,26 @@ final class RowWriter {
   private long tcpSequenceBits;
   private long exportTimeMs;
 
+  /** Not 0 if any row is IPv6. */
+  private long ipv6Bits;
+
+  /** A bit for each row whose source is of another family than that of the first row. */
+  private long[] selectors = {};
+
+  /** The addresses in the selected ones of these rows are shifted to the first base. */
+  private int selectedRowLimit;
+
+  private long secondBaseHigh;
+  private long secondBaseLow;
+
   void start(long exportTimeMs) {
     this.exportTimeMs = exportTimeMs;
     rowCount = 0;
     reverseRowCount = 0;
     recordFlags = 0;
     tcpSequenceBits = 0;
+    ipv6Bits = 0;
+    selectedRowLimit = 0;
   }
 
   /**
@@ -75,6 +91,7 @@ final class RowWriter {
     long sampleFields =
         Integer.toUnsignedLong(record.tcpSequence) | (long) record.sampleDetails << Integer.SIZE;
     tcpSequenceBits |= sampleFields;
+    ipv6Bits |= record.sourceHigh;
     words[row + TCP_SEQUENCE_WORD] = sampleFields;
     words[row + SOURCE_WORD] = record.sourceLow;
     words[row + DESTINATION_WORD] = record.destinationLow;
@@ -193,16 +210,81 @@ final class RowWriter {
     return words[ATTRIBUTES_WORD];
   }
 
+  /** Returns whether the rows need a second base. It must precede {@link #writeTo}. */
+  boolean selectSecondBase() {
+    if (ipv6Bits == 0) {
+      return false;
+    }
+    int firstIndex = selectedRowLimit;
+    if (firstIndex == 0) {
+      while (firstIndex < rowCount && isIpv4Row(firstIndex * WORD_COUNT) == isIpv4Row(0)) {
+        firstIndex++;
+      }
+      if (firstIndex == rowCount) {
+        return false;
+      }
+      secondBaseHigh = words[firstIndex * WORD_COUNT + SOURCE_HIGH_WORD];
+      secondBaseLow = words[firstIndex * WORD_COUNT + SOURCE_WORD];
+      Arrays.fill(selectors, 0);
+    }
+    shiftAddresses(firstIndex);
+    selectedRowLimit = rowCount;
+    return true;
+  }
+
+  private boolean isIpv4Row(int row) {
+    return IpAddress.isIpv4(words[row + SOURCE_HIGH_WORD], words[row + SOURCE_WORD]);
+  }
+
+  /** Afterwards an exclusive or with the first base gives the value for a row's own base. */
+  private void shiftAddresses(int firstIndex) {
+    if (selectors.length * Long.SIZE < rowCount) {
+      selectors = Arrays.copyOf(selectors, Math.ceilDiv(rowCount, Long.SIZE));
+    }
+    long[] words = this.words;
+    long highDifference = getBaseHigh() ^ secondBaseHigh;
+    long lowDifference = getBaseLow() ^ secondBaseLow;
+    long firstMask = isIpv4Row(0) ? 0 : -1;
+    for (int index = firstIndex; index < rowCount; index++) {
+      int row = index * WORD_COUNT;
+      // The families alternate at random, so a branch would be mispredicted.
+      long foreignBits =
+          words[row + SOURCE_HIGH_WORD] | (words[row + SOURCE_WORD] ^ IpAddress.IPV4_PREFIX) >>> 32;
+      long mask = (foreignBits | -foreignBits) >> 63 ^ firstMask;
+      words[row + SOURCE_WORD] ^= lowDifference & mask;
+      words[row + DESTINATION_WORD] ^= lowDifference & mask;
+      words[row + SOURCE_HIGH_WORD] ^= highDifference & mask;
+      words[row + DESTINATION_HIGH_WORD] ^= highDifference & mask;
+      selectors[index >>> 6] |= mask & 1L << index;
+    }
+  }
+
+  long getSecondBaseHigh() {
+    return secondBaseHigh;
+  }
+
+  long getSecondBaseLow() {
+    return secondBaseLow;
+  }
+
+  /** Writes the bit of each row that selects its base, and returns the offset after them. */
+  int writeSelectors(byte[] buffer, int offset) {
+    for (int index = 0; index * Long.SIZE < rowCount; index++) {
+      LittleEndian.putLong(buffer, offset + index * Long.BYTES, selectors[index]);
+    }
+    return offset + Math.ceilDiv(rowCount, Byte.SIZE);
+  }
+
   /** Returns an upper bound on the bytes that {@link #writeTo} overwrites. */
   int getMaxLength() {
-    return FIELD_COUNT + (rowCount * WORD_COUNT + 1) * Long.BYTES;
+    return FIELD_COUNT + (rowCount * WORD_COUNT + 4) * Long.BYTES;
   }
 
   /** Writes the widths, the rows and the mantissas, and returns the offset after them. */
   int writeTo(byte[] buffer, int offset) {
     writeWidths(buffer, offset);
     boolean isNarrow =
-        (buffer[offset + SOURCE_HIGH] | buffer[offset + DESTINATION_HIGH]) == 0
+        buffer[offset + SOURCE_HIGH] + buffer[offset + DESTINATION_HIGH] <= MAX_SINGLE_ACCESS_BITS
             && sumWidths(buffer, offset + SOURCE_LOW) <= MAX_SINGLE_ACCESS_BITS
             && sumWidths(buffer, offset + AGE) <= MAX_SINGLE_ACCESS_BITS;
     return writeMantissas(
@@ -253,7 +335,7 @@ final class RowWriter {
     return buffer[offset] + buffer[offset + 1] + buffer[offset + 2];
   }
 
-  /** Joins the fields of each row into three runs. Returns the offset after the rows. */
+  /** Joins neighboring fields into runs of one store each. Returns the offset after the rows. */
   private int writeNarrowRows(byte[] buffer, int offset) {
     long[] words = this.words;
     long baseLow = getBaseLow();
@@ -266,6 +348,9 @@ final class RowWriter {
     long interfacesMask = getInterfacesMask(buffer, offset);
     long portsMask = getPortsMask(buffer, offset);
     int portsWidth = Long.bitCount(portsMask);
+    long baseHigh = getBaseHigh();
+    int destinationHighShift = buffer[offset + SOURCE_HIGH];
+    int highWidth = destinationHighShift + buffer[offset + DESTINATION_HIGH];
     int sequenceWidth = buffer[offset + TCP_SEQUENCE];
     BitWriter output = new BitWriter(buffer, offset + FIELD_COUNT);
     for (int row = 0, end = rowCount * WORD_COUNT; row < end; row += WORD_COUNT) {
@@ -280,6 +365,12 @@ final class RowWriter {
           ageAndInterfacesWidth);
       output.writeShortRun(
           Long.compress(words[row + PORTS_AND_EXPONENTS_WORD], portsMask), portsWidth);
+      if (highWidth > 0) {
+        output.writeShortRun(
+            (words[row + SOURCE_HIGH_WORD] ^ baseHigh)
+                | (words[row + DESTINATION_HIGH_WORD] ^ baseHigh) << destinationHighShift,
+            highWidth);
+      }
       if (sequenceWidth > 0) {
         output.writeBits(words[row + TCP_SEQUENCE_WORD], sequenceWidth);
       }
@@ -354,7 +445,7 @@ final class RowWriter {
     return 63 ^ Long.numberOfLeadingZeros(successor);
   }
 
-  private static byte getWidth(long bits) {
+  static byte getWidth(long bits) {
     return (byte) (Long.SIZE - Long.numberOfLeadingZeros(bits));
   }
 }

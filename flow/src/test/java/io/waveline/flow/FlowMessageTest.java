@@ -124,8 +124,8 @@ class FlowMessageTest {
     }
     batch[0] = 2;
     assertThat(FlowMessage.validate(batch, 0, batch.length)).isEqualTo(2);
-    batch[0] = 7;
+    batch[0] = 8;
     assertThatThrownBy(() -> FlowMessage.validate(batch, 0, batch.length))
-        .hasMessageContaining("version 7");
+        .hasMessageContaining("version 8");
   }
 }

@@ -96,7 +96,10 @@ public enum FuzzTarget {
       FlowMessage.forEach(
           input,
           message -> {
-            requireInvariant(message.hasSameId(message));
+            FlowMessage copy = message.toCompatibleVersion();
+            requireInvariant(
+                FlowMessage.validate(copy.getData(), copy.getOffset(), copy.getLength()) == 1);
+            requireInvariant(message.hasSameId(copy) && message.hasSameRecords(copy));
             RecordingSink.readRecords(message).forEach(FuzzTarget::checkRecord);
           });
     }

@@ -5,6 +5,7 @@ import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.fabric.routes.WriterStamp;
 import io.waveline.fabric.routes.WriterStatus;
+import io.waveline.flow.FlowMessage;
 import io.waveline.runtime.Endpoint;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -195,14 +196,31 @@ public sealed interface Frame {
    * @param acceptBeforeMs senders hold back batches whose window starts at or after this time
    * @param routeMarginMs how far the route watermark must pass the end of a window to close it
    * @param skippedSpans the latest spans that the cluster has decided to skip, oldest first
+   * @param maxMessageVersion the latest version of normalized messages that all members accept
    */
   record Status(
       long attempt,
       long committedMs,
       long acceptBeforeMs,
       long routeMarginMs,
-      List<SkippedSpan> skippedSpans)
+      List<SkippedSpan> skippedSpans,
+      int maxMessageVersion)
       implements Frame {
+    public Status(
+        long attempt,
+        long committedMs,
+        long acceptBeforeMs,
+        long routeMarginMs,
+        List<SkippedSpan> skippedSpans) {
+      this(
+          attempt,
+          committedMs,
+          acceptBeforeMs,
+          routeMarginMs,
+          skippedSpans,
+          FlowMessage.COMPATIBLE_VERSION);
+    }
+
     public Status(long attempt, long committedMs, long acceptBeforeMs, long routeMarginMs) {
       this(attempt, committedMs, acceptBeforeMs, routeMarginMs, List.of());
     }

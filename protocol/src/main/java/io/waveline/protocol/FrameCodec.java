@@ -5,6 +5,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.routes.WriterStamp;
 import io.waveline.fabric.routes.WriterStatus;
+import io.waveline.flow.FlowMessage;
 import io.waveline.protocol.Frame.Acknowledgement;
 import io.waveline.protocol.Frame.Batch;
 import io.waveline.protocol.Frame.Heartbeat;
@@ -137,7 +138,8 @@ public final class FrameCodec {
               reader.readLong(),
               reader.readLong(),
               reader.readLong(),
-              reader.getRemaining() == 0 ? List.of() : reader.readList(SkippedSpan::readFrom));
+              reader.getRemaining() == 0 ? List.of() : reader.readList(SkippedSpan::readFrom),
+              reader.getRemaining() == 0 ? FlowMessage.COMPATIBLE_VERSION : reader.readByte());
       case PLACEMENT_REPLY -> new PlacementReply(Placement.readFrom(reader));
       case UNKNOWN_DEVICES -> new Frame.UnknownDevices(reader.readList(BinaryReader::readString));
       case RECEIPT -> new Receipt(reader.readLong());
@@ -273,8 +275,12 @@ public final class FrameCodec {
             .writeLong(status.committedMs())
             .writeLong(status.acceptBeforeMs())
             .writeLong(status.routeMarginMs());
-        if (!status.skippedSpans().isEmpty()) {
+        boolean statesVersion = status.maxMessageVersion() != FlowMessage.COMPATIBLE_VERSION;
+        if (statesVersion || !status.skippedSpans().isEmpty()) {
           header.writeList(status.skippedSpans(), SkippedSpan::writeTo);
+        }
+        if (statesVersion) {
+          header.writeByte(status.maxMessageVersion());
         }
       }
       case PlacementReply _ -> header.writeByte(PLACEMENT_REPLY);

@@ -69,6 +69,7 @@ final class Intake implements AdmissionSink {
   private long pauseStartMs;
 
   private long pauseEndMs;
+  private volatile boolean mayUseLatestVersion;
   private volatile long publishedDatagramCount;
   private volatile long clockErrorUs;
   private volatile long clockOffsetUs;
@@ -165,6 +166,14 @@ final class Intake implements AdmissionSink {
     }
   }
 
+  /**
+   * Until the whole cluster is upgraded, the spool stays one that the previous release can forward.
+   * Any thread may call it.
+   */
+  void setMaxMessageVersion(int maxVersion) {
+    mayUseLatestVersion = maxVersion >= FlowMessage.LATEST_VERSION;
+  }
+
   /** Records the end of the last published window. Any thread may call it. */
   void recordCommit(long timeMs) {
     committedMs = timeMs;
@@ -237,7 +246,7 @@ final class Intake implements AdmissionSink {
       counts.add(UNKNOWN_EXPORTER, 1, message.getRecordCount());
       return;
     }
-    message.writeTo(messages);
+    (mayUseLatestVersion ? message : message.toCompatibleVersion()).writeTo(messages);
     lastExportTimeMs = Math.max(lastExportTimeMs, message.getExportTimeMs());
     clock.recordAdmission(message, hasBacklog);
     if (message.getUndecodedBytes() > 0) {

@@ -573,6 +573,11 @@ public final class Relay implements Closeable {
     }
 
     @Override
+    public void onMessageVersion(int maxVersion) {
+      intake.setMaxMessageVersion(maxVersion);
+    }
+
+    @Override
     public void onExporters(Frame.Exporters newExporters) {
       exporters = newExporters;
     }

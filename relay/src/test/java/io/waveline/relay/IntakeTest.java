@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.IpAddress;
 import io.waveline.flow.ExportProtocol;
+import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.encoding.ExportEncoder;
@@ -305,6 +306,26 @@ class IntakeTest {
     assertThat(countRecordsOnDisk()).isZero();
     spool.writeDeferredChunks();
     assertThat(countRecordsOnDisk()).isEqualTo(20);
+  }
+
+  @Test
+  void spoolsTheLatestVersionOnlyOnceTheClusterAcceptsIt() {
+    Intake intake = createIntake(0, null);
+    ExportEncoder exporter = createExporter(SWITCH);
+    IpAddress ipv6 = IpAddress.parse("fd02::1");
+    List<Integer> versions = new ArrayList<>();
+    for (int maxVersion : List.of(FlowMessage.COMPATIBLE_VERSION, FlowMessage.LATEST_VERSION)) {
+      intake.setMaxMessageVersion(maxVersion);
+      exporter.addRecord(new FlowRecord().setAddresses(ipv6, ipv6), START_US);
+      exportRecord(exporter, START_US);
+      processBlock(intake, 0);
+      spool
+          .poll()
+          .forEachMessage(message -> versions.add((int) message.getData()[message.getOffset()]));
+    }
+
+    assertThat(versions)
+        .containsExactly(FlowMessage.COMPATIBLE_VERSION, FlowMessage.LATEST_VERSION);
   }
 
   private long countRecordsOnDisk() throws IOException {

@@ -254,11 +254,13 @@ final class ExporterOptions {
     return values.long2LongEntrySet().containsAll(entries.long2LongEntrySet());
   }
 
-  void writeTo(BinaryWriter writer) {
+  byte[] encode() {
+    BinaryWriter writer = new BinaryWriter();
     writer.writeVarLong(values.size());
     for (long key : values.keySet().longStream().sorted().toArray()) {
       writer.writeVarLong(key).writeVarLong(values.get(key));
     }
+    return writer.toByteArray();
   }
 
   static ExporterOptions readFrom(BinaryReader reader) {

@@ -10,11 +10,11 @@ import io.waveline.flow.ExportProtocol;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +41,12 @@ public final class SessionTable {
       int index = (int) HashCommon.mix(sessionKey) & mask;
       return value[index] == null ? 0 : key[index];
     }
+  }
+
+  /** The encoded sessions that have one template table. */
+  private static final class SessionGroup {
+    final BinaryWriter entries = new BinaryWriter();
+    int sessionCount;
   }
 
   /** In the order in which they last sent a definition. */
@@ -206,19 +212,32 @@ public final class SessionTable {
    * end, where earlier releases ignore them.
    */
   public byte[] encode() {
-    Map<TemplateTable, List<Long>> keysByTable = new LinkedHashMap<>();
-    sessions.forEach(
-        (key, session) ->
-            keysByTable.computeIfAbsent(session.templates(), _ -> new ArrayList<>()).add(key));
+    // Sessions share most of their tables and options, so each instance is looked at once.
+    Map<TemplateTable, SessionGroup> groups = new LinkedHashMap<>();
+    Map<TemplateTable, SessionGroup> groupsByInstance = new IdentityHashMap<>();
+    Map<ExporterOptions, byte[]> encodedOptions = new IdentityHashMap<>();
+    for (var entry : Long2ObjectMaps.fastIterable(sessions)) {
+      Session session = entry.getValue();
+      SessionGroup group =
+          groupsByInstance.computeIfAbsent(
+              session.templates(), table -> groups.computeIfAbsent(table, _ -> new SessionGroup()));
+      group.sessionCount++;
+      group
+          .entries
+          .writeLong(entry.getLongKey())
+          .writeRaw(encodedOptions.computeIfAbsent(session.options(), ExporterOptions::encode));
+    }
     BinaryWriter writer = new BinaryWriter().writeByte(encodedVersion);
-    writer.writeVarLong(keysByTable.size());
-    keysByTable.forEach(
-        (table, keys) -> {
-          writer.writeList(
-              table.templates,
-              (template, _) -> writer.writeByte(template.setId).writeBytes(template.definition));
-          writer.writeList(keys, (key, _) -> get(key).options().writeTo(writer.writeLong(key)));
-        });
+    writer.writeVarLong(groups.size());
+    groups.forEach(
+        (table, group) ->
+            writer
+                .writeList(
+                    table.templates,
+                    (template, _) ->
+                        writer.writeByte(template.setId).writeBytes(template.definition))
+                .writeVarLong(group.sessionCount)
+                .writeRaw(group.entries.getBuffer(), 0, group.entries.size()));
     collectorPorts.writeTo(writer);
     if (encodedVersion == VERSION_WITHOUT_POSITIONS) {
       writeEarlierDefects(writer);

@@ -144,7 +144,9 @@ final class Dispatcher {
               status.attempt(),
               batch.windowStartMs(),
               batch.shardIndex(),
-              batch.messages()));
+              status.maxMessageVersion() < FlowMessage.LATEST_VERSION
+                  ? FlowMessage.toCompatibleVersion(batch.messages())
+                  : batch.messages()));
     }
   }
 

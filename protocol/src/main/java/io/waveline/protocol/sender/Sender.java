@@ -490,6 +490,7 @@ public final class Sender {
     }
     if (status.attempt() > 0) {
       routeMarginMs = Math.max(routeMarginMs, status.routeMarginMs());
+      listener.onMessageVersion(status.maxMessageVersion());
     }
     if (liveWatermarkSource != null) {
       status.skippedSpans().forEach(dispatcher::skipSpan);

@@ -25,6 +25,9 @@ public interface SenderListener {
   /** Reports each history that the sender follows, before its placements, switches and commits. */
   default void onHistory(long historyId) {}
 
+  /** Reports a node's {@link Frame.Status#maxMessageVersion}, before its placement. */
+  default void onMessageVersion(int maxVersion) {}
+
   /** Reports the placement of each newer attempt. */
   default void onPlacement(Placement placement) {}
 

@@ -55,6 +55,8 @@ public final class ModelCluster {
   public long receivedBatchCount;
   public long heartbeatCount;
   public long maxTokenMs;
+  public int maxMessageVersion = FlowMessage.LATEST_VERSION;
+  public final Set<Integer> receivedVersions = new HashSet<>();
   public long acceptedAheadMs = WINDOWS_AHEAD * Windows.LENGTH_MS;
 
   public boolean isLookupFailing;
@@ -155,7 +157,9 @@ public final class ModelCluster {
         placement == null ? 0 : placement.getAttempt(),
         committedMs,
         committedMs == NO_TIME ? Long.MAX_VALUE : committedMs + acceptedAheadMs,
-        ROUTE_MARGIN_MS);
+        ROUTE_MARGIN_MS,
+        List.of(),
+        maxMessageVersion);
   }
 
   private void publishStatus() {
@@ -169,6 +173,9 @@ public final class ModelCluster {
 
   private Frame acceptBatch(Connection connection, Frame.Batch batch) {
     receivedBatchCount++;
+    FlowMessage.forEach(
+        batch.messages(),
+        message -> receivedVersions.add((int) message.getData()[message.getOffset()]));
     FlowMessage.forEach(
         batch.messages(),
         message ->

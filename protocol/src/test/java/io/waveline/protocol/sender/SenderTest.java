@@ -30,6 +30,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SenderTest {
   private static final long START_MS = Simulation.START_WALL_CLOCK_MS;
@@ -184,6 +186,27 @@ class SenderTest {
     Producer producer = new Producer(scenario, "sender", 1, 0, EXPORTER_COUNT);
     producer.assertAllAcknowledged();
     assertThat(scenario.simulation.getNowMs()).isLessThan(NodeSession.TICK_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FlowMessage.COMPATIBLE_VERSION, FlowMessage.LATEST_VERSION})
+  void sendsDualStackMessagesInTheVersionThatTheNodeStates(int maxVersion) {
+    Scenario scenario = new Scenario(1, 3);
+    scenario.cluster.maxMessageVersion = maxVersion;
+    Producer producer = new Producer(scenario, "sender", 1 << 20, 0, EXPORTER_COUNT);
+    IpAddress ipv4 = IpAddress.parse("10.0.0.1");
+    IpAddress ipv6 = IpAddress.parse("fd02::1");
+    FlowMessage message =
+        new FlowMessageWriter()
+            .start(ipv4, 0, 0, START_MS + 1000)
+            .addRecord(new FlowRecord().setAddresses(ipv4, ipv4))
+            .addRecord(new FlowRecord().setAddresses(ipv6, ipv6))
+            .finish();
+    producer.sender.add(message);
+
+    assertThat(scenario.simulation.runUntil(() -> producer.finished, 120_000)).isTrue();
+    assertThat(producer.outcomes).containsEntry(message.getId(), Outcome.ACKED);
+    assertThat(scenario.cluster.receivedVersions).containsOnly(3, maxVersion);
   }
 
   @Test

@@ -34,6 +34,7 @@ public final class IngestServer implements Connection.Handler {
   private static final long IDLE_TIMEOUT_MS = 120_000;
   private static final int MAX_ANNOUNCED_SPAN_COUNT = 16;
   private static final int MAX_OPEN_ROUTE_REQUESTS = 8;
+  private static final int MIN_LOG_VERSION_WITH_SECOND_BASE = 17;
 
   private final Network network;
   private final NodeServices services;
@@ -54,7 +55,7 @@ public final class IngestServer implements Connection.Handler {
   /** Whether the attempt's shards belong to an earlier process, so that no batch is accepted. */
   private boolean hasLostShards;
 
-  private @Nullable Frame pushedStatus;
+  private Frame.@Nullable Status pushedStatus;
   private int openRouteRequestCount;
 
   /** {@code onHeartbeat} gets each heartbeat with its encoding. */
@@ -95,7 +96,7 @@ public final class IngestServer implements Connection.Handler {
   }
 
   public void pushStatusIfChanged() {
-    Frame status = createStatus();
+    Frame.Status status = createStatus();
     if (!status.equals(pushedStatus)) {
       pushedStatus = status;
       idleTimesMs.keySet().stream()
@@ -226,14 +227,20 @@ public final class IngestServer implements Connection.Handler {
     }
   }
 
-  private Frame createStatus() {
-    long nextWindowMs = state.getNextWindowStartMs();
+  private long getAcceptBeforeMs() {
+    return hasLostShards ? state.getNextWindowStartMs() : owner.getAcceptBeforeMs();
+  }
+
+  private Frame.Status createStatus() {
     return new Frame.Status(
         attempt == null ? 0 : attempt.getNumber(),
-        nextWindowMs,
-        hasLostShards ? nextWindowMs : owner.getAcceptBeforeMs(),
+        state.getNextWindowStartMs(),
+        getAcceptBeforeMs(),
         state.hasTopology() ? state.computeMaxRouteMarginMs() : 0,
-        state.getSkippedWindows().listLatestSpans(MAX_ANNOUNCED_SPAN_COUNT));
+        state.getSkippedWindows().listLatestSpans(MAX_ANNOUNCED_SPAN_COUNT),
+        state.getLogVersion() >= MIN_LOG_VERSION_WITH_SECOND_BASE
+            ? FlowMessage.LATEST_VERSION
+            : FlowMessage.COMPATIBLE_VERSION);
   }
 
   private void handleBatch(Connection connection, Frame.Batch batch) {
@@ -254,7 +261,9 @@ public final class IngestServer implements Connection.Handler {
     }
     if (placement != null && messageCount > 0) {
       owner.acceptBatch(connection, batch, messageCount);
-      pushStatusIfChanged();
+      if (pushedStatus == null || pushedStatus.acceptBeforeMs() != getAcceptBeforeMs()) {
+        pushStatusIfChanged();
+      }
       return;
     }
     HeldBatch held = new HeldBatch(connection, batch, batch.messages(), messageCount);
