@@ -10,11 +10,15 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** Sums the exporters' results into a window's coverage and exporter report. */
 final class CoverageBuilder {
   private static final int MAX_LISTED_EXPORTERS = 100;
+
+  /** Missing records are summed as integers, so that the order of the partitions cannot matter. */
+  private static final double UNITS_PER_RECORD = 0x1p20;
 
   private final Topology topology;
   private final MaintainedLinks maintained;
@@ -29,8 +33,9 @@ final class CoverageBuilder {
 
   private long recordCount;
   private long maintainedRecordCount;
-  private double measuredRecords;
-  private double forecastRecords;
+  private long measuredUnits;
+  private long forecastUnits;
+  private int lossyCount;
   private int reportingCount;
   private int silentCount;
 
@@ -41,31 +46,46 @@ final class CoverageBuilder {
     missingRecordsByDevice = new float[topology.getSwitchCount()];
   }
 
-  /** Exporters are added in the order of their addresses. */
+  void addUnlistedExporters(CoveragePart part) {
+    reportingCount += part.counts.reportingCount();
+    lossyCount += part.counts.lossyCount();
+    silentCount += part.counts.silentCount();
+    part.forEachUnlistedSwitch(this::addRecords);
+  }
+
+  /** Listed exporters are added in the order of their addresses. */
   void addExporter(Exporter exporter) {
     int device = exporter.device;
+    addRecords(device, exporter.recordCount, exporter.measuredRecords, exporter.forecastRecords);
     if (maintained.containsDevice(device)) {
-      maintainedRecordCount += exporter.recordCount;
-      recordCountByDevice[device] = (float) exporter.recordCount;
       return;
     }
     addProblems(exporter);
-    recordCount += exporter.recordCount;
-    measuredRecords += exporter.measuredRecords;
-    forecastRecords += exporter.forecastRecords;
-    reportingCount += exporter.isReporting ? 1 : 0;
-    silentCount += exporter.silentMs > 0 ? 1 : 0;
     if (exporter.isLossy) {
       lossy.add(exporter);
     }
     if (device == Topology.NONE) {
       unknown.add(exporter);
     } else {
-      seenDevices.set(device);
       constantSequenceSwitches.set(
           device, exporter.hasConstantSequence || exporter.hasIrregularSequence);
-      recordCountByDevice[device] = (float) exporter.recordCount;
-      missingRecordsByDevice[device] = exporter.getMissingRecords();
+    }
+  }
+
+  private void addRecords(int device, long count, float measuredRecords, float forecastRecords) {
+    if (maintained.containsDevice(device)) {
+      maintainedRecordCount += count;
+      recordCountByDevice[device] = (float) count;
+      return;
+    }
+    recordCount += count;
+    measuredUnits += Math.round(UNITS_PER_RECORD * measuredRecords);
+    forecastUnits += Math.round(UNITS_PER_RECORD * forecastRecords);
+    if (device != Topology.NONE) {
+      seenDevices.set(device);
+      recordCountByDevice[device] = (float) count;
+      missingRecordsByDevice[device] =
+          CoveragePart.sumMissingRecords(measuredRecords, forecastRecords);
     }
   }
 
@@ -106,16 +126,17 @@ final class CoverageBuilder {
                         && topology.getDevice(device).samplingMode() != SamplingMode.NONE)
             .toArray();
     // No forecast reduces the measured loss.
-    long missingRecordCount = Math.round(measuredRecords + Math.max(0, forecastRecords));
+    long missingRecordCount =
+        Math.round((double) (measuredUnits + Math.max(0, forecastUnits)) / UNITS_PER_RECORD);
     ExporterReport report =
         new ExporterReport(
             reportingCount,
             missingRecordCount,
-            lossy.size(),
+            lossyCount,
             silentCount,
-            listLargest(lossy, Comparator.comparingDouble(Exporter::getMissingRecords)),
+            listLargest(lossy, Exporter::getMissingRecords),
             unknown.size(),
-            listLargest(unknown, Comparator.comparingLong(exporter -> exporter.recordCount)),
+            listLargest(unknown, exporter -> (double) exporter.recordCount),
             neverSeen.length,
             IntStream.of(neverSeen)
                 .limit(MAX_LISTED_EXPORTERS)
@@ -135,11 +156,18 @@ final class CoverageBuilder {
         report);
   }
 
-  private List<ExporterReport.Exporter> listLargest(
-      List<Exporter> exporters, Comparator<Exporter> order) {
+  /** Returns as many of {@code exporters} as a report lists. Equal ones keep their order. */
+  static List<Exporter> selectLargest(
+      List<Exporter> exporters, ToDoubleFunction<Exporter> getSize) {
     return exporters.stream()
-        .sorted(order.reversed())
+        .sorted(Comparator.comparingDouble(getSize).reversed())
         .limit(MAX_LISTED_EXPORTERS)
+        .toList();
+  }
+
+  private List<ExporterReport.Exporter> listLargest(
+      List<Exporter> exporters, ToDoubleFunction<Exporter> getSize) {
+    return selectLargest(exporters, getSize).stream()
         .map(
             exporter ->
                 new ExporterReport.Exporter(

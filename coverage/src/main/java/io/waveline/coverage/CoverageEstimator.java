@@ -142,8 +142,9 @@ public final class CoverageEstimator {
       }
       state.removeExpired(inputs.context().settings());
     }
+    CoveragePart part = CoveragePart.of(exporters, inputs.maintained());
     fabric = fabric.learnWindow(sums);
     inputs = null;
-    return new CoveragePart(exporters);
+    return part;
   }
 }

@@ -3,9 +3,16 @@ package io.waveline.coverage;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.IpAddress;
+import io.waveline.fabric.Topology;
+import io.waveline.window.MaintainedLinks;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
-/** The counted and the missing records of one partition's exporters in one window. */
+/**
+ * The counted and the missing records of one partition's exporters in one window. The exporters
+ * that no report can name take only a few bytes each.
+ */
 public final class CoveragePart {
   /** The sum over one exporter's sources. */
   static final class Exporter {
@@ -38,7 +45,14 @@ public final class CoveragePart {
     }
 
     float getMissingRecords() {
-      return measuredRecords + Math.max(0, forecastRecords);
+      return sumMissingRecords(measuredRecords, forecastRecords);
+    }
+
+    boolean hasProblem() {
+      return hasConstantSequence
+          || hasIrregularSequence
+          || droppedCount > 0
+          || longPauseSeconds > 0;
     }
 
     private void writeTo(BinaryWriter writer) {
@@ -66,18 +80,95 @@ public final class CoveragePart {
     }
   }
 
-  /** Sorted by address. */
-  final List<Exporter> exporters;
+  /** How many exporters outside maintenance are in each state. */
+  record Counts(int reportingCount, int lossyCount, int silentCount) {}
 
-  CoveragePart(List<Exporter> exporters) {
-    this.exporters = exporters;
+  /** Receives the records of a switch. */
+  interface SwitchVisitor {
+    void visitSwitch(int device, long recordCount, float measuredRecords, float forecastRecords);
+  }
+
+  /** Those that a report can name, sorted by address. */
+  final List<Exporter> listedExporters;
+
+  final Counts counts;
+
+  /** The records of the other exporters, all of which are switches. */
+  private final byte[] encodedSwitches;
+
+  private CoveragePart(List<Exporter> listedExporters, Counts counts, byte[] encodedSwitches) {
+    this.listedExporters = listedExporters;
+    this.counts = counts;
+    this.encodedSwitches = encodedSwitches;
+  }
+
+  /** {@code exporters} are sorted by address. */
+  static CoveragePart of(List<Exporter> exporters, MaintainedLinks maintained) {
+    List<Exporter> active =
+        exporters.stream().filter(exporter -> !maintained.containsDevice(exporter.device)).toList();
+    List<Exporter> lossy = active.stream().filter(exporter -> exporter.isLossy).toList();
+    Set<Exporter> lossiest =
+        Set.copyOf(CoverageBuilder.selectLargest(lossy, Exporter::getMissingRecords));
+    List<Exporter> listed = new ArrayList<>();
+    BinaryWriter switches = new BinaryWriter();
+    int previousDevice = 0;
+    for (Exporter exporter : exporters) {
+      if (exporter.device == Topology.NONE
+          || exporter.hasProblem()
+          || lossiest.contains(exporter)) {
+        listed.add(exporter);
+      } else {
+        boolean hasMissingRecords = exporter.measuredRecords != 0 || exporter.forecastRecords != 0;
+        switches
+            .writeSignedVarLong(exporter.device - previousDevice)
+            .writeVarLong(2 * exporter.recordCount + (hasMissingRecords ? 1 : 0));
+        if (hasMissingRecords) {
+          switches.writeFloat(exporter.measuredRecords).writeFloat(exporter.forecastRecords);
+        }
+        previousDevice = exporter.device;
+      }
+    }
+    return new CoveragePart(
+        listed,
+        new Counts(
+            (int) active.stream().filter(exporter -> exporter.isReporting).count(),
+            lossy.size(),
+            (int) active.stream().filter(exporter -> exporter.silentMs > 0).count()),
+        switches.toByteArray());
+  }
+
+  static float sumMissingRecords(float measuredRecords, float forecastRecords) {
+    return measuredRecords + Math.max(0, forecastRecords);
+  }
+
+  /** Visits the exporters that are not in {@link #listedExporters}. */
+  void forEachUnlistedSwitch(SwitchVisitor visitor) {
+    int device = 0;
+    for (BinaryReader reader = new BinaryReader(encodedSwitches); reader.getRemaining() > 0; ) {
+      device += (int) reader.readSignedVarLong();
+      long word = reader.readVarLong();
+      boolean hasMissingRecords = (word & 1) != 0;
+      visitor.visitSwitch(
+          device,
+          word >> 1,
+          hasMissingRecords ? reader.readFloat() : 0,
+          hasMissingRecords ? reader.readFloat() : 0);
+    }
   }
 
   public void writeTo(BinaryWriter writer) {
-    writer.writeList(exporters, Exporter::writeTo);
+    writer
+        .writeList(listedExporters, Exporter::writeTo)
+        .writeVarLong(counts.reportingCount)
+        .writeVarLong(counts.lossyCount)
+        .writeVarLong(counts.silentCount)
+        .writeBytes(encodedSwitches);
   }
 
   public static CoveragePart readFrom(BinaryReader reader) {
-    return new CoveragePart(reader.readList(Exporter::readFrom));
+    return new CoveragePart(
+        reader.readList(Exporter::readFrom),
+        new Counts(reader.readVarInt(), reader.readVarInt(), reader.readVarInt()),
+        reader.readBytes());
   }
 }

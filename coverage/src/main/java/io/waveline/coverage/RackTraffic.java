@@ -68,7 +68,7 @@ final class RackTraffic {
       sums.add(
           Total.MISSED_RACKS, remote.getSample(device).count() < MIN_BUSY_RECORD_COUNT ? 1 : 0);
     }
-    double surgeRecords = measureSurgeRecords(remote.volumes, device);
+    double surgeRecords = measureSurgeRecords(remote, device);
     if (surgeRecords > 0) {
       sums.add(Total.OWN_SURGE_RECORDS, WINDOW_SECONDS * excessRate);
       sums.add(Total.REMOTE_SURGE_RECORDS, surgeRecords);
@@ -87,11 +87,11 @@ final class RackTraffic {
       wasBusy = true;
       witnesses.add(topology.getDevice(sample.selectExporter()).address());
     }
-    hadSurge = measureSurgeRecords(remote.volumes, device) > 0;
-    long totalCount = remote.volumes.getTotalCount();
+    hadSurge = measureSurgeRecords(remote, device) > 0;
+    long totalCount = remote.getTotalVolume();
     if (totalCount > 0 && !hadSurge) {
       double weight = baseRecords == 0 ? 1 : SourceModel.BASE_WEIGHT;
-      double count = (double) remote.volumes.getVolume(device).recordCount();
+      double count = (double) remote.getVolume(device).recordCount();
       baseRecords += (float) (weight * (count - baseRecords));
       baseShare += (float) (weight * (count / (double) totalCount - baseShare));
     }
@@ -138,7 +138,7 @@ final class RackTraffic {
    * @param ownRate that surge as of its last records
    */
   double predictSurgeRate(RemoteRecords remote, int device, double baseRate, double ownRate) {
-    double records = measureSurgeRecords(remote.volumes, device);
+    double records = measureSurgeRecords(remote, device);
     // A rack with a longer sampling interval has far fewer records than the other ends.
     double slope = Math.min(1, SourceModel.SURGE_FACTOR * WINDOW_SECONDS * baseRate / baseRecords);
     double remoteRate = records > 0 && isMirrored ? slope * records / WINDOW_SECONDS : 0;
@@ -150,10 +150,10 @@ final class RackTraffic {
    * volume and the base share, since the loss of other exporters changes only the share, and a
    * surge of the fabric only the volume.
    */
-  private double measureSurgeRecords(RemoteVolumes volumes, int device) {
-    RemoteVolumes.Volume volume = volumes.getVolume(device);
+  private double measureSurgeRecords(RemoteRecords remote, int device) {
+    RemoteRecords.Volume volume = remote.getVolume(device);
     double count = (double) volume.recordCount();
-    double base = Math.max(baseRecords, baseShare * (double) volumes.getTotalCount());
+    double base = Math.max(baseRecords, baseShare * (double) remote.getTotalVolume());
     double margin = MIN_SURGE_SCORE * Math.sqrt((double) volume.variance());
     return baseRecords > 0 && count - margin > SourceModel.SURGE_FACTOR * base ? count - base : 0;
   }

@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 
 /** By rack switch: the sampled records of other switches that have one of its hosts at an end. */
 public final class RemoteRecords {
@@ -33,8 +32,15 @@ public final class RemoteRecords {
     }
   }
 
-  /** By rack: the count and the least key of its {@link Sample}. */
-  private long[] samples = {};
+  /**
+   * The estimated number of other racks' answered records with one of a rack's hosts at an end, and
+   * its variance: the sums of the sampled records' weights and of their squares.
+   */
+  record Volume(long recordCount, long variance) {
+    static final Volume EMPTY = new Volume(0, 0);
+  }
+
+  private final RackSums sums = new RackSums();
 
   // By row of the records that are being added.
   private int[] sources = {};
@@ -42,11 +48,10 @@ public final class RemoteRecords {
   private long[] lookupWords = {};
 
   private long totalCount;
+  private long totalVolume;
 
   /** The switches that have a record in the sample. */
   private final BitSet exporters = new BitSet();
-
-  final RemoteVolumes volumes = new RemoteVolumes();
 
   /**
    * Adds {@code records}, which are a sample of {@code recordCount} of the switch {@code exporter}.
@@ -110,52 +115,28 @@ public final class RemoteRecords {
     exporters.set(exporter);
     if (rack != Topology.NONE) {
       long hash = HashCommon.murmurHash3(seed + HashCommon.murmurHash3((long) exporter));
-      addSample(rack, 1, hash << Integer.SIZE | exporter);
+      sums.addSums(rack, 1, hash << Integer.SIZE | exporter, weight, weight * weight);
       totalCount++;
-      volumes.addRecord(rack, weight);
+      totalVolume += weight;
     }
-  }
-
-  public void addAll(RemoteRecords other) {
-    addRacks(other, 0, Integer.MAX_VALUE);
-  }
-
-  /**
-   * Returns what the coverage of the switches from {@code firstRack} up to {@code endRack} reads.
-   */
-  public RemoteRecords selectRacks(int firstRack, int endRack) {
-    RemoteRecords selected = new RemoteRecords();
-    selected.addRacks(this, firstRack, endRack);
-    return selected;
-  }
-
-  private void addRacks(RemoteRecords other, int firstRack, int endRack) {
-    other
-        .listRacks(firstRack, endRack)
-        .forEach(rack -> addSample(rack, other.samples[2 * rack], other.samples[2 * rack + 1]));
-    totalCount += other.totalCount;
-    volumes.addRacks(other.volumes, firstRack, endRack);
-    exporters.or(other.exporters);
-  }
-
-  private void addSample(int rack, long count, long minKey) {
-    if (2 * rack + 2 > samples.length) {
-      samples = LongArrays.grow(samples, 2 * rack + 2);
-    }
-    samples[2 * rack + 1] =
-        samples[2 * rack] == 0 ? minKey : Math.min(minKey, samples[2 * rack + 1]);
-    samples[2 * rack] += count;
-  }
-
-  private IntStream listRacks(int firstRack, int endRack) {
-    return IntStream.range(firstRack, Math.min(endRack, samples.length / 2))
-        .filter(rack -> samples[2 * rack] > 0);
   }
 
   Sample getSample(int rack) {
-    return rack < 0 || rack >= samples.length / 2 || samples[2 * rack] == 0
-        ? Sample.EMPTY
-        : new Sample((int) samples[2 * rack], samples[2 * rack + 1]);
+    return sums.containsRack(rack)
+        ? new Sample(
+            (int) sums.getValue(rack, RackSums.SAMPLE_COUNT), sums.getValue(rack, RackSums.MIN_KEY))
+        : Sample.EMPTY;
+  }
+
+  Volume getVolume(int rack) {
+    return sums.containsRack(rack)
+        ? new Volume(
+            sums.getValue(rack, RackSums.WEIGHT), sums.getValue(rack, RackSums.SQUARED_WEIGHT))
+        : Volume.EMPTY;
+  }
+
+  long getTotalVolume() {
+    return totalVolume;
   }
 
   boolean hasExporter(int device) {
@@ -166,25 +147,19 @@ public final class RemoteRecords {
     return totalCount;
   }
 
-  public void writeTo(BinaryWriter writer) {
-    int[] racks = listRacks(0, Integer.MAX_VALUE).toArray();
-    writer.writeVarLong(racks.length);
-    for (int rack : racks) {
-      Sample sample = getSample(rack);
-      writer.writeVarLong(rack).writeVarLong(sample.count).writeLong(sample.minKey);
-    }
-    volumes.writeTo(writer.writeVarLong(totalCount));
-    writer.writeBytes(exporters.toByteArray());
+  /**
+   * Writes what the coverage of the switches from {@code firstRack} up to {@code endRack} reads.
+   */
+  public void writeTo(BinaryWriter writer, int firstRack, int endRack) {
+    sums.writeTo(writer, firstRack, endRack);
+    writer.writeVarLong(totalCount).writeVarLong(totalVolume).writeBytes(exporters.toByteArray());
   }
 
-  public static RemoteRecords readFrom(BinaryReader reader) {
-    RemoteRecords records = new RemoteRecords();
-    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      records.addSample(reader.readVarInt(), reader.readVarInt(), reader.readLong());
-    }
-    records.totalCount = reader.readVarLong();
-    records.volumes.readVolumes(reader);
-    records.exporters.or(BitSet.valueOf(reader.readBytes()));
-    return records;
+  /** Adds the records that {@link #writeTo} wrote. */
+  public void addFrom(BinaryReader reader) {
+    sums.addFrom(reader);
+    totalCount += reader.readVarLong();
+    totalVolume += reader.readVarLong();
+    exporters.or(BitSet.valueOf(reader.readBytes()));
   }
 }

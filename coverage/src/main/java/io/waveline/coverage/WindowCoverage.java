@@ -28,8 +28,9 @@ public record WindowCoverage(
   /** Sums the results of all partitions, in any order. */
   public static WindowCoverage join(WindowContext context, List<CoveragePart> parts) {
     CoverageBuilder builder = new CoverageBuilder(context.topology(), context.getMaintainedLinks());
+    parts.forEach(builder::addUnlistedExporters);
     parts.stream()
-        .flatMap(part -> part.exporters.stream())
+        .flatMap(part -> part.listedExporters.stream())
         .sorted(Comparator.comparing(exporter -> exporter.address))
         .forEachOrdered(builder::addExporter);
     return builder.build();

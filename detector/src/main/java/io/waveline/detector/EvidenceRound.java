@@ -5,6 +5,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.diagnostics.DiagnosticsPass;
 import io.waveline.detector.diagnostics.LinkReport;
+import io.waveline.detector.diagnostics.LossResponse;
 import io.waveline.detector.drains.DrainWindow;
 import io.waveline.detector.drains.LoadPass;
 import io.waveline.detector.inference.Inference;
@@ -31,6 +32,7 @@ import io.waveline.window.verdict.Findings;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The workers return the candidates' flows, and the partitions the rows that inference reads. The
@@ -52,7 +54,8 @@ final class EvidenceRound implements DetectorRound {
       CountedWindow counted,
       FetchedView view,
       Observation observation,
-      EvidenceQuery query) {
+      EvidenceQuery query,
+      Supplier<LossResponse> lossResponse) {
     this.scope = scope;
     state = scope.getState();
     this.counted = counted;
@@ -81,7 +84,7 @@ final class EvidenceRound implements DetectorRound {
                             scope.getLayout(),
                             observation,
                             counted.statistics(),
-                            counted.query().thresholds(),
+                            lossResponse,
                             state.watchlist(),
                             state.exports().findDistrustedSwitches()),
                     scope

@@ -6,6 +6,7 @@ import io.waveline.detector.baseline.CandidateFilter;
 import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.budget.WorkBudget;
 import io.waveline.detector.candidate.Watchlist;
+import io.waveline.detector.diagnostics.LossResponse;
 import io.waveline.detector.exporters.ExporterReports;
 import io.waveline.detector.links.FilterReply;
 import io.waveline.detector.links.LinkReply;
@@ -22,13 +23,16 @@ import io.waveline.detector.observation.UnknownRoutes;
 import io.waveline.detector.partition.RoundRequest;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.scoring.PeerModel;
 import io.waveline.fabric.Topology;
+import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The partitions test all links against the fabric's rates, and the candidates are selected. */
 final class FilterRound implements DetectorRound {
@@ -43,6 +47,11 @@ final class FilterRound implements DetectorRound {
   private final BitSet rankedLinks;
   private final RoundRequest request;
 
+  // These need no reply, so they are computed during the round trip.
+  private final Supplier<Runnable> peerShifts;
+  private final Supplier<UnknownRoutes> unknownRoutes;
+  private final Supplier<LossResponse> lossResponse;
+
   /**
    * It changes no state, so it can be discarded.
    *
@@ -55,6 +64,13 @@ final class FilterRound implements DetectorRound {
       Optional<WindowCoverage> knownCoverage) {
     this.scope = scope;
     this.counted = counted;
+    PeerModel peers = scope.getState().peers();
+    Parallelism parallelism = scope.getParallelism();
+    peerShifts = parallelism.startTask(() -> peers.prepareShifts(counted.histograms()));
+    unknownRoutes =
+        parallelism.startTask(() -> new UnknownRoutes(counted.context(), counted.statistics()));
+    lossResponse =
+        parallelism.startTask(() -> new LossResponse(peers, counted.query().thresholds()));
     view = FetchedView.create(scope, counted, countReplies);
     Topology topology = counted.getTopology();
     Watchlist watchlist = scope.getState().watchlist();
@@ -109,7 +125,7 @@ final class FilterRound implements DetectorRound {
   private EvidenceRound selectCandidates(List<LinkReply> replies) {
     FilterReply filtered = FilterReply.merge(replies, rankedLinks, counted.getTopology());
     DetectorState state = scope.getState();
-    state.peers().measureShifts(counted.histograms());
+    peerShifts.get().run();
     if (scope.getExporters().getCoverage().isComplete()) {
       state
           .exports()
@@ -120,7 +136,12 @@ final class FilterRound implements DetectorRound {
     List<CandidateFilter.Hit> hits = new ArrayList<>(filtered.hits());
     hits.addAll(state.watchlist().switches.listHits(observation));
     return new EvidenceRound(
-        scope, counted, view, observation, state.watchlist().selectCandidates(hits, observation));
+        scope,
+        counted,
+        view,
+        observation,
+        state.watchlist().selectCandidates(hits, observation),
+        lossResponse);
   }
 
   private Observation createObservation(FilterReply filtered) {
@@ -151,7 +172,7 @@ final class FilterRound implements DetectorRound {
     CountGaps gaps =
         new CountGaps(
             coverage,
-            new UnknownRoutes(context, statistics),
+            unknownRoutes.get(),
             state.outsideLoad().addFlows(context.routing(), statistics, coverage.isComplete()),
             new MaintainedFlows(statistics),
             SilentRacks.findSenders(context, windowCoverage, counts, baselines),

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Estimates the fabric's outlier rates from the flows that avoid the suspected links, and decides
@@ -44,7 +45,11 @@ final class WindowLearner {
   private final DetectorState state;
   private final CountedWindow counted;
   private final Observation observation;
-  private final EvidenceSummary summary;
+
+  private final GroupHistograms histograms;
+
+  /** It runs beside inference. */
+  private final Supplier<Runnable> peerLearning;
 
   private final double untracedCount;
   private final double scoredCount;
@@ -66,7 +71,12 @@ final class WindowLearner {
     state = scope.getState();
     this.counted = counted;
     this.observation = observation;
-    this.summary = summary;
+    float retention = 1 - FabricRates.getLearningRate(state.rates().getAge() + 1);
+    histograms = counted.histograms().subtractRecords(summary.getExcludedHistograms());
+    peerLearning =
+        scope
+            .getParallelism()
+            .startTask(() -> state.peers().prepareLearning(histograms, retention));
     CounterMap statistics = counted.statistics();
     // The few flows that a route change makes ambiguous stay in the exposure of the fabric's rates.
     CounterMap exclusions = observation.hasExcludedFlows() ? statistics : new CounterMap();
@@ -114,8 +124,7 @@ final class WindowLearner {
         || state.watchlist().getRemovedAlarms().hasAlarmInGracePeriod()) {
       return new LearnCommand(clearedLinks, auditedLevels, Optional.empty());
     }
-    GroupHistograms histograms = counted.histograms();
-    histograms.removeRecords(summary.getExcludedHistograms());
+
     FabricRates rates = state.rates();
     boolean isDisturbed =
         rates.trackDisturbance(outlierCounts, exposureShare * scoredCount)
@@ -123,7 +132,7 @@ final class WindowLearner {
     boolean isHealthy = (healthyShare >= MIN_HEALTHY_SHARE && !isDisturbed) || state.isWarmingUp();
     // The histograms lack the outliers of excluded paths, but have their untraced records.
     if (isHealthy && untracedCount <= MAX_UNTRACED_SHARE * scoredCount) {
-      state.peers().learnWindow(histograms, 1 - FabricRates.getLearningRate(rates.getAge() + 1));
+      peerLearning.get().run();
     }
     if (rates.getAge() == 0 && scoredCount == 0 && !histograms.isEmpty()) {
       return new LearnCommand(clearedLinks, auditedLevels, Optional.empty());

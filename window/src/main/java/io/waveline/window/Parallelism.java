@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -85,6 +86,29 @@ public record Parallelism(Executor executor, int threadCount) {
     ForkJoinTask<T> secondTask = ForkJoinTask.adapt(second::get);
     runTasks(firstTask::invoke, secondTask::invoke);
     return combiner.apply(firstTask.join(), secondTask.join());
+  }
+
+  /**
+   * Starts {@code task} on another thread, and returns its result on demand. If no thread has
+   * started it by then, the caller runs it. A result need not be used, so {@code task} must change
+   * no state.
+   */
+  public <T> Supplier<T> startTask(Supplier<T> task) {
+    ForkJoinTask<T> result = ForkJoinTask.adapt(task::get);
+    AtomicBoolean isStarted = new AtomicBoolean();
+    Runnable runner =
+        () -> {
+          if (!isStarted.getAndSet(true)) {
+            result.quietlyInvoke();
+          }
+        };
+    if (threadCount > 1) {
+      executor.execute(runner);
+    }
+    return () -> {
+      runner.run();
+      return result.join();
+    };
   }
 
   /** Cuts the indexes below {@code count} at the multiples of {@code rangeLength}. */

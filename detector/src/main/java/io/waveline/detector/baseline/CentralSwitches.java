@@ -1,14 +1,11 @@
 package io.waveline.detector.baseline;
 
+import io.waveline.detector.baseline.LinkSums.SwitchFlows;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.fabric.Topology;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 
 /**
  * A switch that forwards a large share of a fabric's flows raises the outlier rate of every host
@@ -23,13 +20,6 @@ final class CentralSwitches {
   /** The estimate is a small difference of large counts, so it is lowered by its sampling error. */
   private static final double STANDARD_ERROR_COUNT = 2;
 
-  /** The flows whose data enters the switch {@code device}, and those whose ACKs do. */
-  private record Switch(int device, Flows data, Flows acks) {
-    Flows sumFlows() {
-      return data.addFlows(acks);
-    }
-  }
-
   private CentralSwitches() {}
 
   /**
@@ -41,31 +31,19 @@ final class CentralSwitches {
   static double estimateOtherRate(
       Topology topology, LinkCounts counts, LinkSums sums, int band, double dispersion) {
     Flows fabric = sums.getFabricFlows(band);
-    Map<Integer, List<Switch>> switchesByTier = new TreeMap<>();
-    for (int device = 0; device < topology.getSwitchCount(); device++) {
-      Switch counted =
-          new Switch(
-              device,
-              sums.getIngressFlows(device, false, band),
-              sums.getIngressFlows(device, true, band));
-      if (counted.sumFlows().exposure() >= 1) {
-        switchesByTier
-            .computeIfAbsent(topology.getTier(device), _ -> new ArrayList<>())
-            .add(counted);
-      }
-    }
     double otherRate = 1;
-    for (List<Switch> tier : switchesByTier.values()) {
-      tier.sort(Comparator.comparingDouble(counted -> counted.sumFlows().computeNormalShare()));
-      Switch worst = tier.getFirst();
+    for (LinkSums.Tier tier : sums.listTiers(band)) {
+      SwitchFlows worst = tier.slowest.getFirst();
       // Slow hosts below one switch of a tier also slow the flows of its parallel switches.
-      if (tier.size() > 1
+      if (tier.slowest.size() > 1
           && worst.sumFlows().exposure() >= MIN_SHARE * fabric.exposure()
-          && computeEvidence(worst.sumFlows(), tier.get(1).sumFlows()) > MIN_EVIDENCE * dispersion
-          && !hasDominantNeighbor(topology, counts, worst.device, band, worst.data)) {
+          && computeEvidence(worst.sumFlows(), tier.slowest.get(1).sumFlows())
+              > MIN_EVIDENCE * dispersion
+          && !hasDominantNeighbor(topology, counts, worst.device(), band, worst.data())) {
+        SwitchFlows others = tier.others.addSwitch(tier.slowest.get(1));
         double sparedShare =
-            estimateSparedShare(tier, Switch::data, fabric)
-                * estimateSparedShare(tier, Switch::acks, fabric);
+            estimateSparedShare(worst.data(), others.data(), fabric)
+                * estimateSparedShare(worst.acks(), others.acks(), fabric);
         double error = Math.sqrt(dispersion * fabric.outlierCount()) / fabric.exposure();
         double normalShare = fabric.computeNormalShare() + STANDARD_ERROR_COUNT * error;
         otherRate = Math.min(otherRate, 1 - normalShare / Math.max(normalShare, sparedShare));
@@ -74,11 +52,10 @@ final class CentralSwitches {
     return otherRate;
   }
 
-  /** Returns the share of all flows that the first switch of {@code tier} leaves unimpaired. */
-  private static double estimateSparedShare(
-      List<Switch> tier, Function<Switch, Flows> selectFlows, Flows fabric) {
-    Flows own = selectFlows.apply(tier.getFirst());
-    Flows others = tier.stream().skip(1).map(selectFlows).reduce(Flows.NONE, Flows::addFlows);
+  /**
+   * Returns the share of all flows that the switch with the {@code own} flows leaves unimpaired.
+   */
+  private static double estimateSparedShare(Flows own, Flows others, Flows fabric) {
     if (own.exposure() < 1
         || others.exposure() < 1
         || own.computeNormalShare() >= others.computeNormalShare()) {

@@ -9,7 +9,6 @@ import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.rounds.Statistic;
 import io.waveline.detector.sampling.AckSensitivity;
-import io.waveline.detector.scoring.ThresholdTable;
 import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
@@ -20,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +80,7 @@ public final class LinkDiagnostics {
       PartitionLayout layout,
       Observation observation,
       CounterMap statistics,
-      ThresholdTable thresholds,
+      Supplier<LossResponse> lossResponse,
       Watchlist watchlist,
       BitSet distrustedSwitches) {
     return encodeRequests(
@@ -91,8 +91,7 @@ public final class LinkDiagnostics {
             observation.isWarmingUp()
                 ? Optional.empty()
                 : Optional.of(
-                    new DiagnosticsRequest.Losses(
-                        new LossResponse(observation.peers(), thresholds), acks, hasMeasuredAcks)),
+                    new DiagnosticsRequest.Losses(lossResponse.get(), acks, hasMeasuredAcks)),
             observation.coverage().isComplete() && observation.getTopology().getHostCount() > 0
                 ? Optional.of(
                     describeWindow(observation, statistics, watchlist, distrustedSwitches))

@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
  *   <li>The window falls to about 1.22 over the square root of the loss (Mathis et al.).
  * </ul>
  */
-final class LossResponse {
+public final class LossResponse {
   private static final int SAMPLE_SIZE = 2048;
   private static final double HANDSHAKE_TIMEOUT_S = 1;
   private static final double RETRANSMISSION_TIMEOUT_S = 0.2;
@@ -54,7 +54,7 @@ final class LossResponse {
   private final double[][] shortRates = new double[DetectableLosses.NO_STEP][Severity.STALLED];
   private final double[][] longRates = new double[DetectableLosses.NO_STEP][Severity.STALLED];
 
-  LossResponse(PeerModel peers, ThresholdTable thresholds) {
+  public LossResponse(PeerModel peers, ThresholdTable thresholds) {
     // A long record is in the group of its size too, with a duration of 4 s or more.
     Map<Boolean, List<PeerModel.Sample>> samplesByLength =
         peers.drawSamples(SAMPLE_SIZE).stream()

@@ -6,10 +6,11 @@ import io.waveline.detector.partition.IndexRange;
 import io.waveline.detector.partition.LinkRange;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.RangeIndex;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * What a {@link LoadPass} needs from the localizer.
@@ -26,7 +27,7 @@ record LoadRequest(
     BitSet suppressedLinks,
     BitSet listedRacks,
     BitSet requestedRacks,
-    NavigableMap<Integer, SwitchInputs> inputsBySwitch,
+    Int2ObjectMap<SwitchInputs> inputsBySwitch,
     Map<Integer, float[]> outsideBytesByLink) {
 
   /**
@@ -45,15 +46,21 @@ record LoadRequest(
       return new SwitchInputs(coverage, new float[2], new float[2], new float[2]);
     }
 
+    /** Most switches have only a coverage. */
     private void writeTo(BinaryWriter writer) {
-      Codecs.writeFloats(writer.writeFloat(coverage), untracedBytes);
-      Codecs.writeFloats(writer, outsideBytes);
-      Codecs.writeFloats(writer, meanOutsideBytes);
+      List<float[]> pairs = List.of(untracedBytes, outsideBytes, meanOutsideBytes);
+      boolean hasBytes = !pairs.stream().allMatch(pair -> pair[0] == 0 && pair[1] == 0);
+      writer.writeFloat(coverage).writeBoolean(hasBytes);
+      if (hasBytes) {
+        pairs.forEach(pair -> Codecs.writeFloats(writer, pair));
+      }
     }
 
     private static SwitchInputs readFrom(BinaryReader reader) {
-      return new SwitchInputs(
-          reader.readFloat(), readPair(reader), readPair(reader), readPair(reader));
+      float coverage = reader.readFloat();
+      return reader.readBoolean()
+          ? new SwitchInputs(coverage, readPair(reader), readPair(reader), readPair(reader))
+          : createEmpty(coverage);
     }
   }
 
@@ -71,8 +78,8 @@ record LoadRequest(
     Codecs.writeInts(writer, requestedRacks.stream().toArray());
     IndexRange switches = links.switches();
     writer.writeList(
-        inputsBySwitch.subMap(switches.start(), switches.end()).entrySet(),
-        (entry, _) -> entry.getValue().writeTo(writer.writeVarLong(entry.getKey())));
+        switches.stream().filter(inputsBySwitch::containsKey).boxed().toList(),
+        (device, _) -> getInputs(device).writeTo(writer.writeVarLong(device)));
     index.writeMap(writer, outsideBytesByLink, (bytes, _) -> Codecs.writeFloats(writer, bytes));
     return writer.toByteArray();
   }
@@ -84,7 +91,7 @@ record LoadRequest(
         RangeIndex.readLinks(reader),
         readRacks(reader),
         readRacks(reader),
-        new TreeMap<>(RangeIndex.readMap(reader, SwitchInputs::readFrom)),
+        new Int2ObjectOpenHashMap<>(RangeIndex.readMap(reader, SwitchInputs::readFrom)),
         RangeIndex.readMap(reader, LoadRequest::readPair));
   }
 

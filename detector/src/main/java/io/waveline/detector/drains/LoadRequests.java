@@ -9,11 +9,12 @@ import io.waveline.detector.rounds.Statistic;
 import io.waveline.detector.rounds.UnexportedLoad;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -22,7 +23,7 @@ public final class LoadRequests {
   private final Observation observation;
   private final Topology topology;
   private final OutsideLoad outside;
-  private final NavigableMap<Integer, SwitchInputs> inputsBySwitch = new TreeMap<>();
+  private final Int2ObjectMap<SwitchInputs> inputsBySwitch = new Int2ObjectOpenHashMap<>();
 
   public LoadRequests(Observation observation, CounterMap statistics, OutsideLoad outside) {
     this.observation = observation;
@@ -52,7 +53,7 @@ public final class LoadRequests {
   }
 
   private SwitchInputs getInputs(int device) {
-    return inputsBySwitch.computeIfAbsent(device, _ -> SwitchInputs.createEmpty(1));
+    return inputsBySwitch.computeIfAbsent(device, (int _) -> SwitchInputs.createEmpty(1));
   }
 
   private void addUntracedBytes(int device, int direction, double bytes) {

@@ -82,8 +82,9 @@ public final class SliceLatencies {
             : countSlices(1 - coverage);
     maxSubtreeLatenciesMs = subtreeLatenciesMs.clone();
     constantSequenceSwitches.stream().forEach(device -> extendLatency(device, remoteSliceCount));
-    for (int device : FabricLayout.of(topology).getUpperSwitches()) {
-      inheritLatency(device);
+    FabricLayout layout = FabricLayout.of(topology);
+    for (int device : layout.getUpperSwitches()) {
+      inheritLatency(device, layout.getLowerSwitches(device));
     }
     downwardLatencyMs = findSecondSlowestRackMs();
     constantSequenceSwitches.stream()
@@ -168,13 +169,11 @@ public final class SliceLatencies {
   }
 
   /** Load is counted at a path's first exporter, so the switches below take precedence. */
-  private void inheritLatency(int device) {
-    IntArrayList latenciesMs = new IntArrayList(topology.getPortCount(device));
+  private void inheritLatency(int device, int[] lowerSwitches) {
+    IntArrayList latenciesMs = new IntArrayList(lowerSwitches.length);
     int maxLatencyMs = 0;
-    for (int port = 0; port < topology.getPortCount(device); port++) {
-      int neighbor = topology.getTargetDevice(topology.getEgressLink(device, port));
-      if (topology.getTier(neighbor) < topology.getTier(device)
-          && subtreeLatenciesMs[neighbor] > 0) {
+    for (int neighbor : lowerSwitches) {
+      if (subtreeLatenciesMs[neighbor] > 0) {
         latenciesMs.add(subtreeLatenciesMs[neighbor]);
         maxLatencyMs = Math.max(maxLatencyMs, maxSubtreeLatenciesMs[neighbor]);
       }

@@ -101,12 +101,9 @@ public final class LocalCoverage {
   private void sumSubtree(int device) {
     counted[device] = coverage.recordCountByDevice()[device];
     missing[device] = coverage.missingRecordsByDevice()[device];
-    for (int port = 0; port < topology.getPortCount(device); port++) {
-      int neighbor = topology.getTargetDevice(topology.getEgressLink(device, port));
-      if (!topology.isHost(neighbor) && topology.getTier(neighbor) < topology.getTier(device)) {
-        counted[device] += counted[neighbor];
-        missing[device] += missing[neighbor];
-      }
+    for (int neighbor : layout.getLowerSwitches(device)) {
+      counted[device] += counted[neighbor];
+      missing[device] += missing[neighbor];
     }
   }
 }

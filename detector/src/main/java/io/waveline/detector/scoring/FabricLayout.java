@@ -33,6 +33,7 @@ public final class FabricLayout {
   private final int[] pods;
   private final int[] switchesByTier;
   private final int[] upperSwitches;
+  private final int[][] lowerSwitches;
   private final int[] linksWithOtherUnit;
   private final boolean hasUpperExporters;
   private final boolean isAllSamplingVerified;
@@ -69,6 +70,18 @@ public final class FabricLayout {
             .mapToInt(Integer::intValue)
             .toArray();
     upperSwitches = listSwitchesByTier().filter(device -> topology.getTier(device) > 1).toArray();
+    lowerSwitches = new int[pods.length][0];
+    for (int device : upperSwitches) {
+      lowerSwitches[device] =
+          topology
+              .listEgressLinks(device)
+              .map(topology::getTargetDevice)
+              .filter(
+                  neighbor ->
+                      !topology.isHost(neighbor)
+                          && topology.getTier(neighbor) < topology.getTier(device))
+              .toArray();
+    }
     hasUpperExporters = Arrays.stream(upperSwitches).anyMatch(this::isExporting);
     isAllSamplingVerified =
         IntStream.range(0, pods.length)
@@ -114,6 +127,13 @@ public final class FabricLayout {
   /** Returns the {@link HostProfile} of a host link, without an offset. */
   public long getHostProfile(int link) {
     return hostProfiles[link];
+  }
+
+  /**
+   * Returns the switch at each port of {@code device} that leads down. Callers do not modify it.
+   */
+  public int[] getLowerSwitches(int device) {
+    return lowerSwitches[device];
   }
 
   /** Returns an identifier that switches with the same first upper neighbor share. */

@@ -22,20 +22,23 @@ public final class GroupHistograms {
     }
   }
 
-  /** Removes the records of {@code subset}, all of which must be in these histograms. */
-  public void removeRecords(GroupHistograms subset) {
+  /** Returns a copy without the records of {@code subset}, all of which must be in this. */
+  public GroupHistograms subtractRecords(GroupHistograms subset) {
+    GroupHistograms remainder = new GroupHistograms();
+    histograms.forEach((key, histogram) -> remainder.addCounts(key, histogram, 0));
     subset.histograms.forEach(
         (key, removed) -> {
-          int[] histogram = getOrCreateHistogram(key);
+          int[] histogram = remainder.getOrCreateHistogram(key);
           int remainingBits = 0;
           for (int bin = 0; bin < histogram.length; bin++) {
             histogram[bin] -= removed[bin];
             remainingBits |= histogram[bin];
           }
           if (remainingBits == 0) {
-            histograms.remove(key);
+            remainder.histograms.remove(key);
           }
         });
+    return remainder;
   }
 
   public boolean isEmpty() {

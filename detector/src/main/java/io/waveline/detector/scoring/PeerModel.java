@@ -46,13 +46,13 @@ public final class PeerModel {
   private static final int MAX_BORROW_DISTANCE = 3;
   private static final int GROUPS_PER_TASK = 256;
 
-  private final TreeMap<Long, float[]> groups = new TreeMap<>();
+  private TreeMap<Long, float[]> groups = new TreeMap<>();
 
   /** The healthy density of a group or a pool, and its levels. */
   private record Ranking(long key, float[] density, LevelSteps steps) {}
 
   /** By group: the fall of its median in the latest window, if there was one. */
-  private final TreeMap<Long, Integer> shifts = new TreeMap<>();
+  private TreeMap<Long, Integer> shifts = new TreeMap<>();
 
   /** The densities of the latest thresholds, by group and pool, and the distributions in use. */
   private final Map<Long, float[]> densitiesByKey = new HashMap<>();
@@ -171,14 +171,18 @@ public final class PeerModel {
 
   /** Finds the groups and services that are slower as a whole in {@code window}. */
   public void measureShifts(GroupHistograms window) {
+    prepareShifts(window).run();
+  }
+
+  /** Does the work of {@link #measureShifts} without any change, and returns what applies it. */
+  public Runnable prepareShifts(GroupHistograms window) {
     Map<Long, float[]> current = window.convertToFloats();
     double scale = computeScale(current);
     current
         .entrySet()
         .removeIf(entry -> sumCounts(entry.getValue()) > getUsualLimit(entry.getKey(), scale));
     Map<Long, Integer> serviceShifts = computeServiceShifts(current);
-    shifts.clear();
-    distributions.clear();
+    TreeMap<Long, Integer> newShifts = new TreeMap<>();
     groups.forEach(
         (key, histogram) -> {
           int shift = serviceShifts.getOrDefault(GroupKey.getService(key), 0);
@@ -187,13 +191,22 @@ public final class PeerModel {
             shift += measureShift(observed, findMedian(histogram) + shift);
           }
           if (shift != 0) {
-            shifts.put(key, shift);
+            newShifts.put(key, shift);
           }
         });
+    return () -> {
+      shifts = newShifts;
+      distributions.clear();
+    };
   }
 
   /** Multiplies the pooled counts by {@code retention} and adds one window without its shifts. */
   public void learnWindow(GroupHistograms window, float retention) {
+    prepareLearning(window, retention).run();
+  }
+
+  /** Does the work of {@link #learnWindow} without any change, and returns what applies it. */
+  public Runnable prepareLearning(GroupHistograms window, float retention) {
     Map<Long, float[]> current = window.convertToFloats();
     double scale = computeScale(current);
     current.forEach(
@@ -206,26 +219,31 @@ public final class PeerModel {
             counts[bin] *= weight;
           }
         });
-    for (float[] histogram : groups.values()) {
-      for (int bin = 0; bin < BIN_COUNT; bin++) {
-        histogram[bin] = histogram[bin] < MIN_BIN_COUNT ? 0 : histogram[bin] * retention;
-      }
-    }
+    TreeMap<Long, float[]> learned = new TreeMap<>(groups);
+    learned.replaceAll((_, histogram) -> decayCounts(histogram, retention));
     current.forEach(
         (key, counts) -> {
-          float[] pooled = groups.computeIfAbsent(key, _ -> new float[BIN_COUNT]);
+          float[] pooled = learned.computeIfAbsent(key, _ -> new float[BIN_COUNT]);
           addShifted(counts, countShiftBins(key, counts, pooled), pooled);
         });
-
-    groups.values().removeIf(histogram -> sumCounts(histogram) == 0);
-    if (groups.size() > MAX_GROUP_COUNT) {
-      groups.entrySet().stream()
+    learned.values().removeIf(histogram -> sumCounts(histogram) == 0);
+    if (learned.size() > MAX_GROUP_COUNT) {
+      learned.entrySet().stream()
           .map(entry -> Map.entry(entry.getKey(), sumCounts(entry.getValue())))
           .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
           .skip(MAX_GROUP_COUNT)
           .toList()
-          .forEach(entry -> groups.remove(entry.getKey()));
+          .forEach(entry -> learned.remove(entry.getKey()));
     }
+    return () -> groups = learned;
+  }
+
+  private static float[] decayCounts(float[] histogram, float retention) {
+    float[] decayed = new float[BIN_COUNT];
+    for (int bin = 0; bin < BIN_COUNT; bin++) {
+      decayed[bin] = histogram[bin] < MIN_BIN_COUNT ? 0 : histogram[bin] * retention;
+    }
+    return decayed;
   }
 
   /**

@@ -30,29 +30,23 @@ record InputSummary(
     SflowHistory changedAgents,
     RejectedMessages rejected,
     RemoteRecords remoteRecords) {
-  static InputSummary merge(List<InputSummary> parts) {
-    if (parts.size() == 1) {
-      return parts.getFirst();
-    }
+  /** Reads one summary from each of {@code readers}, and returns their sum. */
+  static InputSummary readSum(List<BinaryReader> readers) {
+    ContentHash digest = new ContentHash(0, 0);
+    List<byte[]> encodedTallies = new ArrayList<>();
     SflowHistory changedAgents = new SflowHistory();
     RejectedMessages rejected = new RejectedMessages();
     RemoteRecords remoteRecords = new RemoteRecords();
-    for (InputSummary part : parts) {
-      remoteRecords.addAll(part.remoteRecords);
-      changedAgents.putAll(part.changedAgents);
-      rejected.addAll(part.rejected);
+    for (BinaryReader reader : readers) {
+      ContentHash part = ContentHash.readFrom(reader);
+      digest = new ContentHash(digest.high() + part.high(), digest.low() + part.low());
+      encodedTallies.addAll(reader.readList(BinaryReader::readBytes));
+      changedAgents.putAll(SflowHistory.readFrom(reader, _ -> true));
+      rejected.addAll(RejectedMessages.readFrom(reader));
+      remoteRecords.addFrom(reader);
     }
-    return new InputSummary(
-        new ContentHash(
-            parts.stream().mapToLong(part -> part.messageDigest.high()).sum(),
-            parts.stream().mapToLong(part -> part.messageDigest.low()).sum()),
-        parts.stream()
-            .flatMap(part -> part.encodedTallies.stream())
-            .sorted(Arrays::compare)
-            .toList(),
-        changedAgents,
-        rejected,
-        remoteRecords);
+    encodedTallies.sort(Arrays::compare);
+    return new InputSummary(digest, encodedTallies, changedAgents, rejected, remoteRecords);
   }
 
   static List<byte[]> encodeTallies(List<StreamTally> tallies, Topology topology) {
@@ -86,15 +80,6 @@ record InputSummary(
     return tallies;
   }
 
-  static InputSummary readFrom(BinaryReader reader) {
-    return new InputSummary(
-        ContentHash.readFrom(reader),
-        reader.readList(BinaryReader::readBytes),
-        SflowHistory.readFrom(reader, _ -> true),
-        RejectedMessages.readFrom(reader),
-        RemoteRecords.readFrom(reader));
-  }
-
   /** Writes one summary for the localizer and one for each {@link ExporterPartition}. */
   void writeParts(
       Topology topology,
@@ -106,7 +91,7 @@ record InputSummary(
     List<SflowHistory> agents = changedAgents.splitByPartition(topology, layout);
     for (int index = 0; index < exporterParts.size(); index++) {
       int partition = index;
-      IndexRange switches = layout.getSwitches(partition);
+
       new InputSummary(
               new ContentHash(0, 0),
               encodedTallies.stream()
@@ -114,16 +99,20 @@ record InputSummary(
                   .toList(),
               agents.get(partition),
               new RejectedMessages(),
-              remoteRecords.selectRacks(switches.start(), switches.end()))
-          .writeTo(exporterParts.get(partition));
+              remoteRecords)
+          .writeTo(exporterParts.get(partition), layout.getSwitches(partition));
     }
   }
 
   void writeTo(BinaryWriter writer) {
+    writeTo(writer, new IndexRange(0, Integer.MAX_VALUE));
+  }
+
+  private void writeTo(BinaryWriter writer, IndexRange racks) {
     messageDigest.writeTo(writer);
     writer.writeList(encodedTallies, (tallies, _) -> writer.writeBytes(tallies));
     changedAgents.writeTo(writer);
     rejected.writeTo(writer);
-    remoteRecords.writeTo(writer);
+    remoteRecords.writeTo(writer, racks.start(), racks.end());
   }
 }

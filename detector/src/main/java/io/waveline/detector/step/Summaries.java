@@ -88,13 +88,13 @@ public final class Summaries {
 
   /** Advances to the detector's summaries, and returns the merged input summary if there is one. */
   static @Nullable InputSummary readInput(List<BinaryReader> readers) {
-    List<InputSummary> inputs = new ArrayList<>();
+    List<BinaryReader> inputs = new ArrayList<>();
     for (BinaryReader reader : readers) {
       if (reader.readBoolean()) {
-        inputs.add(InputSummary.readFrom(reader));
+        inputs.add(reader);
       }
     }
-    return inputs.isEmpty() ? null : InputSummary.merge(inputs);
+    return inputs.isEmpty() ? null : InputSummary.readSum(inputs);
   }
 
   private static byte[] mergeWithInput(

@@ -159,10 +159,13 @@ public final class MissingTraffic implements FaultSource {
 
   /** Measures the routes from before each onset while the routing view still has them. */
   private void measureRoutes(Observation observation) {
-    drops.tailMap(2 * observation.getTopology().getHostLinkCount()).entrySet().stream()
-        .filter(entry -> entry.getValue().isUnmeasured())
-        .limit(MAX_RECHECKED_LINK_COUNT)
-        .forEach(
+    observation
+        .parallelism()
+        .forEachElement(
+            drops.tailMap(2 * observation.getTopology().getHostLinkCount()).entrySet().stream()
+                .filter(entry -> entry.getValue().isUnmeasured())
+                .limit(MAX_RECHECKED_LINK_COUNT)
+                .toList(),
             entry -> entry.setValue(entry.getValue().measureRoutes(entry.getKey(), observation)));
   }
 
