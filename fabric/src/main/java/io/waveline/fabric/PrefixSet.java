@@ -35,7 +35,7 @@ public final class PrefixSet implements Iterable<Prefix> {
    * Recent results by hash. Thousands of switches apply the same change to nearly the same sets.
    * Threads that race here store valid immutable values.
    */
-  private static final @Nullable Result[] RESULT_CACHE = new Result[1 << 14];
+  private static final @Nullable Result[] RESULT_CACHE = new Result[1 << 12];
 
   private final @Nullable PrefixSet lowerHalf;
   private final @Nullable PrefixSet upperHalf;

@@ -58,14 +58,28 @@ final class CoverageIndex {
   }
 
   /** {@code prefixes} must not be empty. */
+  @SuppressWarnings("ReferenceEquality") // Sets are interned, and equals would read the other one.
   Coverage findCoverage(PrefixSet prefixes) {
     int index = prefixes.hashCode() & (cache.length - 1);
     Coverage coverage = cache[index];
-    if (coverage == null || !coverage.prefixes.equals(prefixes)) {
+    if (coverage == null || coverage.prefixes != prefixes) {
       coverage = prefixes.size() == 1 ? coverPrefix(prefixes) : coverHalves(prefixes);
       cache[index] = coverage;
     }
     return coverage;
+  }
+
+  /** Omits the subtrees that match no class from {@code start} up to {@code end}. */
+  PrefixSet selectPrefixes(PrefixSet prefixes, int start, int end) {
+    Coverage coverage = findCoverage(prefixes);
+    if (!coverage.overlaps(start, end)) {
+      return PrefixSet.EMPTY;
+    }
+    if (prefixes.size() == 1 || (start <= coverage.start && coverage.end <= end)) {
+      return prefixes;
+    }
+    return selectPrefixes(prefixes.getLowerHalf(), start, end)
+        .unite(selectPrefixes(prefixes.getUpperHalf(), start, end));
   }
 
   private Coverage coverPrefix(PrefixSet singleton) {

@@ -129,6 +129,11 @@ final class DeviceHistory {
         segment.finalTable, segment.listChanges(timeMs, Long.MAX_VALUE));
   }
 
+  boolean hasChangeAfter(long timeMs) {
+    RouteChange[] changes = segments[segments.length - 1].changes;
+    return changes.length > 0 && changes[changes.length - 1].timeMs() > timeMs;
+  }
+
   boolean isEmpty() {
     return segments[0].changes.length == 0 && getLatestTable().getPrefixes().isEmpty();
   }

@@ -36,7 +36,7 @@ public final class DeviceTable {
   private final int[] routedLinks;
 
   /** The groups at the end of the view of all routes to networks, even if they select no host. */
-  private final int[][] networkGroups;
+  final int[][] networkGroups;
 
   /** See {@link RoutingView#hasUnknownRoute}. */
   final boolean hasUnknownRoute;

@@ -1,5 +1,6 @@
 package io.waveline.fabric.forwarding;
 
+import it.unimi.dsi.fastutil.objects.ObjectOpenCustomHashSet;
 import io.waveline.fabric.Bundles;
 import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.Topology;
@@ -30,6 +31,10 @@ final class DeviceTableCompiler {
   private final PrefixMap<NextHops> finalTable;
   private final List<RouteChange> changes;
   private final Map<NextHops, int[]> groups = new HashMap<>();
+
+  /** New timelines share these arrays with the ones that are kept. */
+  private final ObjectOpenCustomHashSet<int[]> previousGroups =
+      new ObjectOpenCustomHashSet<>(IntArrays.HASH_STRATEGY);
 
   /** {@code changes} are those of the span, and lead to {@code finalTable}. */
   DeviceTableCompiler(
@@ -69,6 +74,9 @@ final class DeviceTableCompiler {
 
   /** {@code bounds} has the form of {@link ClassRanges#bounds}. */
   private @Nullable DeviceTable compileRanges(DeviceTable previous, int[] bounds) {
+    for (int[] group : previous.networkGroups) {
+      previousGroups.add(group);
+    }
     DeviceTableBuilder builder = new DeviceTableBuilder(coverages.getClasses(), device, previous);
     for (int index = 0; index < bounds.length; index += 2) {
       TimelineRuns runs = compileRange(bounds[index], bounds[index + 1]);
@@ -86,7 +94,9 @@ final class DeviceTableCompiler {
 
   private @Nullable TimelineRuns compileRange(int start, int end) {
     TimelineRuns runs = new TimelineRuns(start);
-    if (!matchTable(finalTable, start, end, (_, runEnd, group) -> runs.appendRun(runEnd, group))) {
+    // What remains of the table is mostly the same small set on all switches.
+    PrefixMap<NextHops> table = end - start == coverages.getClasses().size() ? finalTable : selectRoutes(start, end);
+    if (!matchTable(table, start, end, (_, runEnd, group) -> runs.appendRun(runEnd, group))) {
       return null;
     }
     List<RouteChange> overlapping = new ArrayList<>();
@@ -95,8 +105,6 @@ final class DeviceTableCompiler {
         overlapping.add(change);
       }
     }
-    // The table is reverted only for the prefixes that matter in this range.
-    PrefixMap<NextHops> table = finalTable;
     while (!overlapping.isEmpty()) {
       int count = overlapping.size();
       List<RouteChange> step =
@@ -120,6 +128,14 @@ final class DeviceTableCompiler {
       step.clear();
     }
     return runs;
+  }
+
+  private PrefixMap<NextHops> selectRoutes(int start, int end) {
+    PrefixMap.Builder<NextHops> routes = new PrefixMap.Builder<>();
+    finalTable.forEachGroup(
+        (nextHops, prefixes) ->
+            routes.put(coverages.selectPrefixes(prefixes, start, end), nextHops));
+    return routes.build();
   }
 
   private boolean matchTable(
@@ -148,7 +164,7 @@ final class DeviceTableCompiler {
   }
 
   private int[] getGroup(NextHops nextHops) {
-    return groups.computeIfAbsent(nextHops, this::resolveGroup);
+    return groups.computeIfAbsent(nextHops, _ -> previousGroups.addOrGet(resolveGroup(nextHops)));
   }
 
   /** A bundle, named by its own ifindex or by a member's, is represented by its leader. */

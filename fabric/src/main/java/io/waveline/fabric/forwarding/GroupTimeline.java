@@ -32,6 +32,11 @@ public final class GroupTimeline {
   private final int[][] groups;
   private final int hashCode;
 
+  // A patch of a table reads these of every timeline, and should not miss the cache for the arrays.
+  private final int[] latestGroup;
+  private final long lastChangeMs;
+  private final boolean hasInitialRoute;
+
   /** By version, created on demand. Threads that race here store equal immutable values. */
   private final @Nullable MemberSet[] memberSets;
 
@@ -44,6 +49,9 @@ public final class GroupTimeline {
     this.changeTimesMs = changeTimesMs;
     this.groups = groups;
     this.memberSets = new MemberSet[groups.length];
+    latestGroup = groups[groups.length - 1];
+    lastChangeMs = changeTimesMs.length == 0 ? Long.MIN_VALUE : changeTimesMs[groups.length - 2];
+    hasInitialRoute = groups[0].length > 0;
     this.hashCode = 31 * Arrays.hashCode(changeTimesMs) + Arrays.deepHashCode(groups);
   }
 
@@ -52,17 +60,17 @@ public final class GroupTimeline {
   }
 
   public int[] getLatestGroup() {
-    return groups[groups.length - 1];
+    return latestGroup;
   }
 
   /** Returns {@link Long#MIN_VALUE} if there is no change. */
   long getLastChangeMs() {
-    return changeTimesMs.length == 0 ? Long.MIN_VALUE : changeTimesMs[changeTimesMs.length - 1];
+    return lastChangeMs;
   }
 
   /** Returns the least long if there is a route from the start, and the greatest if never. */
   long getFirstRouteMs() {
-    if (groups[0].length > 0) {
+    if (hasInitialRoute) {
       return Long.MIN_VALUE;
     }
     return changeTimesMs.length == 0 ? Long.MAX_VALUE : changeTimesMs[0];

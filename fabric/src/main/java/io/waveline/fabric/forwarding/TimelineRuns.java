@@ -16,7 +16,7 @@ final class TimelineRuns {
   /** The earliest version of each run so far. Runs that have been split share their later ones. */
   private final List<Version> versions = new ArrayList<>();
 
-  private final Map<int[], Version> latestVersions = new IdentityHashMap<>(2);
+  private final IdentityHashMap<int[], Version> latestVersions = new IdentityHashMap<>(2);
 
   /** A group that {@code next} replaces at {@code endMs}. */
   private static final class Version {

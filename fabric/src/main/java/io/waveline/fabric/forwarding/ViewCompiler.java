@@ -65,6 +65,16 @@ final class ViewCompiler {
     CompiledSwitch(RouteSlot slot) {
       this.slot = slot;
     }
+
+    /** Takes the new span and returns true if the history is the same, and has no change in either span. */
+    boolean moveSpanIfUnchanged(long newFromMs, long newToMs) {
+      if (!slot.routes.equals(routes) || routes.hasChangeAfter(Math.min(fromMs, newFromMs))) {
+        return false;
+      }
+      fromMs = newFromMs;
+      toMs = newToMs;
+      return true;
+    }
   }
 
   ViewCompiler(
@@ -159,18 +169,24 @@ final class ViewCompiler {
 
   /** Returns false if a prefix divides a destination class. */
   private boolean updateTables(long fromMs, long toMs) {
-    IntStream devices = IntStream.range(0, switches.length);
-    // Until the flat tables are filled, switches share only the coverage index.
-    boolean isParallel = maxFlatSizeBytes == 0 && switches.length >= MIN_PARALLEL_SWITCH_COUNT;
-    return (isParallel ? devices.parallel() : devices)
-        .allMatch(device -> updateSwitch(device, fromMs, toMs));
-  }
-
-  private boolean updateSwitch(int device, long fromMs, long toMs) {
-    CompiledSwitch compiled = switches[device];
-    if (!updateKnownTable(device, fromMs, toMs)) {
+    int[] devices =
+        IntStream.range(0, switches.length)
+            .filter(device -> !switches[device].moveSpanIfUnchanged(fromMs, toMs))
+            .toArray();
+    // Switches share only the coverage index.
+    IntStream stream = Arrays.stream(devices);
+    if (!(devices.length >= MIN_PARALLEL_SWITCH_COUNT ? stream.parallel() : stream)
+        .allMatch(device -> updateKnownTable(device, fromMs, toMs))) {
       return false;
     }
+    for (int device = 0; device < switches.length; device++) {
+      maskUnknownSpans(device, fromMs, toMs);
+    }
+    return true;
+  }
+
+  private void maskUnknownSpans(int device, long fromMs, long toMs) {
+    CompiledSwitch compiled = switches[device];
     TimeSpans unknownSpans =
         findUnknownSpans.apply(compiled.slot, regions[device]).slice(fromMs, toMs);
     long digest = unknownSpans.mixIntoDigest(compiled.routesDigest);
@@ -183,7 +199,6 @@ final class ViewCompiler {
         flatBuilder.setTable(device, table);
       }
     }
-    return true;
   }
 
   private boolean updateKnownTable(int device, long fromMs, long toMs) {
