@@ -8,11 +8,13 @@ import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.runtime.EventLoop;
 import io.waveline.storage.blob.BlobStore;
+import io.waveline.window.AnalysisSettings;
 import io.waveline.window.WindowContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -49,6 +51,13 @@ public final class RoutingReplica {
   private long reloadCount;
   private long appliedWatermarkMs = RouteLog.NO_WATERMARK;
   private boolean jobRunning;
+
+  /** Whether {@link #history} has served a window, after which each window keeps it compiled. */
+  private boolean hasServedWindow;
+
+  /** Whether it has got a snapshot or a large batch since {@link #precompileView}. */
+  private boolean hasUncompiledTables;
+
   private @Nullable Consumer<EncodedSnapshot> snapshotCallback;
 
   private record ContextRequest(
@@ -259,7 +268,31 @@ public final class RoutingReplica {
       loadBlob(topologies, state.getTopologyHash(state.getNextWindowStartMs()), _ -> finishJob());
     } else if (!pendingCopies.isEmpty()) {
       pendingCopies.getFirst().run();
+    } else if (hasUncompiledTables && !hasServedWindow) {
+      precompileView(Objects.requireNonNull(getCurrentTopology()));
     }
+  }
+
+  /** Compiles the tables while no window waits for them. The first one then needs only a patch. */
+  private void precompileView(Topology topology) {
+    hasUncompiledTables = false;
+    long watermarkMs = appliedWatermarkMs;
+    if (watermarkMs == RouteLog.NO_WATERMARK) {
+      return;
+    }
+    long nextStartMs = state.getNextWindowStartMs();
+    long startMs = nextStartMs == ClusterState.NO_WINDOW ? watermarkMs : nextStartMs;
+    AnalysisSettings settings = state.getSettings(startMs);
+    long toMs = Math.min(watermarkMs, settings.getRoutingToMs(startMs));
+    runJob(
+        () -> {
+          history.advanceWatermark(watermarkMs);
+          long fromMs = Math.max(history.getRetainedFromMs(), settings.getRoutingFromMs(startMs));
+          return fromMs <= toMs
+              ? Optional.of(history.getView(topology, fromMs, toMs))
+              : Optional.empty();
+        },
+        _ -> {});
   }
 
   /** Returns whether the history may have a watermark that the log has taken back. */
@@ -287,6 +320,8 @@ public final class RoutingReplica {
         snapshot.hash(),
         restored -> {
           history = restored;
+          hasServedWindow = false;
+          hasUncompiledTables = true;
           appliedEntryCount = snapshot.entryCount();
           appliedWatermarkMs = restored.getWatermarkMs();
           finishJob();
@@ -335,6 +370,7 @@ public final class RoutingReplica {
 
   private void applyBatches(List<RouteLog.Entry> entries, @Nullable RouteBatch storedBatch) {
     long retainedFromMs = state.getRoutes().getRetainedFromMs();
+    hasUncompiledTables |= storedBatch != null;
     long version1Count = state.getRoutes().getVersion1EntryCount() - appliedEntryCount;
     runJob(
         () -> {
@@ -366,6 +402,7 @@ public final class RoutingReplica {
 
   private void createContext(
       long windowStartMs, WindowInputVersions inputs, Topology topology, Topology previous) {
+    hasServedWindow = true;
     long watermarkMs = appliedWatermarkMs;
     long retainedFromMs = state.getRoutes().getRetainedFromMs();
     runJob(

@@ -1,6 +1,5 @@
 package io.waveline.fabric.forwarding;
 
-import it.unimi.dsi.fastutil.objects.ObjectOpenCustomHashSet;
 import io.waveline.fabric.Bundles;
 import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.Topology;
@@ -8,6 +7,7 @@ import io.waveline.fabric.forwarding.CoverageIndex.Coverage;
 import io.waveline.fabric.routes.NextHops;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.objects.ObjectOpenCustomHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -95,7 +95,8 @@ final class DeviceTableCompiler {
   private @Nullable TimelineRuns compileRange(int start, int end) {
     TimelineRuns runs = new TimelineRuns(start);
     // What remains of the table is mostly the same small set on all switches.
-    PrefixMap<NextHops> table = end - start == coverages.getClasses().size() ? finalTable : selectRoutes(start, end);
+    PrefixMap<NextHops> table =
+        end - start == coverages.getClasses().size() ? finalTable : selectRoutes(start, end);
     if (!matchTable(table, start, end, (_, runEnd, group) -> runs.appendRun(runEnd, group))) {
       return null;
     }

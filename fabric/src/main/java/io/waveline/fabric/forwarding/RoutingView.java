@@ -4,7 +4,7 @@ import io.waveline.common.ContentHash;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -191,27 +191,24 @@ public final class RoutingView {
   }
 
   /**
-   * Returns the ECMP groups in force at toMs that contain {@code directedLink}, as directed links.
-   * A member is repeated by its weight, and a bundle is represented by its leader.
+   * Returns the distinct ECMP groups in force at toMs that contain {@code directedLink}, as
+   * directed links. A member is repeated by its weight, and a bundle is represented by its leader.
    */
   public List<int[]> listGroups(int directedLink) {
     if (topology.isHostLink(directedLink >> 1)) {
       return List.of();
     }
     int leader = topology.getBundles().getLeader(directedLink);
-    Set<GroupTimeline> timelines = new LinkedHashSet<>();
+    Set<IntList> groups = new LinkedHashSet<>();
     for (GroupTimeline timeline :
         forwarding.tables()[topology.getSourceDevice(directedLink)].timelines) {
-      for (int member : timeline.getLatestGroup()) {
-        if (member == leader) {
-          timelines.add(timeline);
-        }
+      IntList group = IntArrayList.wrap(timeline.getLatestGroup());
+      if (group.contains(leader)) {
+        groups.add(group);
       }
     }
-    return timelines.stream()
-        .map(
-            timeline ->
-                Arrays.stream(timeline.getLatestGroup()).filter(member -> member >= 0).toArray())
+    return groups.stream()
+        .map(group -> group.intStream().filter(member -> member >= 0).toArray())
         .toList();
   }
 

@@ -66,7 +66,10 @@ final class ViewCompiler {
       this.slot = slot;
     }
 
-    /** Takes the new span and returns true if the history is the same, and has no change in either span. */
+    /**
+     * Takes the new span and returns true if the history is the same, and has no change in either
+     * span.
+     */
     boolean moveSpanIfUnchanged(long newFromMs, long newToMs) {
       if (!slot.routes.equals(routes) || routes.hasChangeAfter(Math.min(fromMs, newFromMs))) {
         return false;
