@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -189,7 +190,7 @@ class GroupedRoutesPropertyTest {
     }
 
     /** A third of the seeds have prefixes that divide a rack. */
-    private void addPrefixes(IpAddress address, TreeSet<Prefix> prefixes) {
+    private void addPrefixes(IpAddress address, Set<Prefix> prefixes) {
       int bitCount = address.isIpv4() ? 32 : 128;
       prefixes.add(Prefix.containing(address, bitCount - 8));
       prefixes.add(Prefix.containing(address, bitCount - random.nextInt(8, 20)));

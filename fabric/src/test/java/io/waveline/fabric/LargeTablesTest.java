@@ -14,6 +14,9 @@ import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.fabric.routes.RouteUpdate.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -118,6 +121,46 @@ class LargeTablesTest {
   }
 
   @Test
+  void aLateLineAfterTheMergedTimesTakesEffect() {
+    createMergedHistory().forEach(history::apply);
+
+    history.apply(createChange(MERGED_MS + 10, 4_001, MERGED_MS + 10, 12));
+
+    assertThat(selectLink(history)).isEqualTo(getUplink(12));
+  }
+
+  /** The true route is that of the line with the latest stated time. */
+  @Test
+  void lateAndRepeatedLinesNeverGiveAWrongRouteAndAWholeRepeatLeavesItKnown() {
+    for (int seed = 0; seed < 200; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      RoutingHistory replica = new RoutingHistory();
+      replica.apply(createTables(2));
+      TreeMap<Long, Integer> uplinksByTimeMs = new TreeMap<>();
+      long nowMs = 0;
+      for (int step = 0; step < 30; step++) {
+        nowMs += random.nextInt(1, 400_000);
+        long statedMs = random.nextInt(3) == 0 ? random.nextLong(1, nowMs + 1) : nowMs;
+        int uplink = uplinksByTimeMs.computeIfAbsent(statedMs, _ -> random.nextInt(11, 13));
+        int previousLink = selectLink(replica);
+        if (step > 0 && random.nextInt(4) == 0 && previousLink != GroupTimeline.AMBIGUOUS) {
+          for (Map.Entry<Long, Integer> line : uplinksByTimeMs.entrySet()) {
+            if (line.getKey() != statedMs) {
+              replica.apply(createChange(nowMs, line.getKey(), nowMs++, line.getValue()));
+            }
+          }
+          assertThat(selectLink(replica)).as("repeat, seed %d", seed).isEqualTo(previousLink);
+        }
+        replica.apply(createChange(nowMs, statedMs, nowMs, uplink));
+        replica = random.nextInt(5) == 0 ? RoutingHistory.decode(replica.encode()) : replica;
+        assertThat(selectLink(replica))
+            .as("seed %d", seed)
+            .isIn(getUplink(uplinksByTimeMs.lastEntry().getValue()), GroupTimeline.AMBIGUOUS);
+      }
+    }
+  }
+
+  @Test
   void aNewSnapshotFromBeforeTheMergedTimesMakesTheSwitchUnknown() {
     createMergedHistory().forEach(history::apply);
 
@@ -143,11 +186,13 @@ class LargeTablesTest {
     assertThat(selectLink(history)).isEqualTo(GroupTimeline.AMBIGUOUS);
   }
 
-  /** The route of t1 toward rack 2 changes to uplink 11 at 2,000 ms. */
+  /** The route of t1 toward rack 2 changes to uplink 11 at 2,000 ms, and another at 4,000. */
   private static List<RouteBatch> createMergedHistory() {
     List<RouteBatch> batches = new ArrayList<>();
     batches.add(createTables(2));
     batches.add(createChange(2_000, 2_000, 2_000, 11));
+    batches.add(
+        RouteBatch.of(List.of(new RouteUpdate(4_000, "t1", RACKS.get(7), new int[] {12})), 4_000));
     for (long timeMs : new long[] {MERGED_MS - 1, MERGED_MS}) {
       batches.add(
           RouteBatch.of(

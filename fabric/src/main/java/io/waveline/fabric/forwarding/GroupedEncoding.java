@@ -4,6 +4,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.PrefixSet;
+import io.waveline.fabric.forwarding.StatedTable.Conflict;
 import io.waveline.fabric.forwarding.StatedTable.Entry;
 import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.PrefixSetCodec;
@@ -52,6 +53,12 @@ final class GroupedEncoding {
             writer.writeBoolean(entry.hasTie());
             if (entry.hasTie()) {
               writeTime(entry.tieWatermarkMs());
+            }
+            Conflict conflict = entry.conflict();
+            writer.writeBoolean(conflict != null);
+            if (conflict != null) {
+              writeNextHops(conflict.mergedHops());
+              writeTime(conflict.lineTimeMs());
             }
           });
     }
@@ -106,12 +113,10 @@ final class GroupedEncoding {
         PrefixSet prefixes = sets.readSet(reader);
         long statedTimeMs = readTime();
         NextHops nextHops = readNextHops();
-        Entry entry =
-            reader.readBoolean()
-                ? new Entry(statedTimeMs, nextHops, readTime())
-                : new Entry(statedTimeMs, nextHops);
+        long tieWatermarkMs = reader.readBoolean() ? readTime() : Entry.ABSENT.tieWatermarkMs();
+        Conflict conflict = reader.readBoolean() ? new Conflict(readNextHops(), readTime()) : null;
         if (keepsEntries) {
-          entries.putEntries(prefixes, entry);
+          entries.putEntries(prefixes, new Entry(statedTimeMs, nextHops, tieWatermarkMs, conflict));
         }
       }
     }

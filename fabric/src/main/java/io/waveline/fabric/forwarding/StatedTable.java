@@ -40,13 +40,19 @@ final class StatedTable {
    *
    * @param tieWatermarkMs if it replaced an entry with the same stated time, the watermark of its
    *     batch. A feed's watermarks never decrease, so they order such updates
+   * @param conflict present if a late line has made a merged entry unknown
    */
-  record Entry(long statedTimeMs, NextHops nextHops, long tieWatermarkMs) {
+  record Entry(
+      long statedTimeMs, NextHops nextHops, long tieWatermarkMs, @Nullable Conflict conflict) {
     /** Stands for no entry: a withdrawal that any update replaces. */
     static final Entry ABSENT = new Entry(NO_TIME, NextHops.WITHDRAWN);
 
     Entry(long statedTimeMs, NextHops nextHops) {
       this(statedTimeMs, nextHops, NO_TIME);
+    }
+
+    Entry(long statedTimeMs, NextHops nextHops, long tieWatermarkMs) {
+      this(statedTimeMs, nextHops, tieWatermarkMs, null);
     }
 
     boolean isWithdrawal() {
@@ -57,6 +63,9 @@ final class StatedTable {
       return tieWatermarkMs != NO_TIME;
     }
   }
+
+  /** The next hops of a merged entry, and the stated time of the latest line that differs. */
+  record Conflict(NextHops mergedHops, long lineTimeMs) {}
 
   final StatedEntries entries;
 
@@ -214,9 +223,10 @@ final class StatedTable {
   }
 
   /**
-   * Gives the changes that were stated up to {@code throughMs} that time, so that those with equal
-   * next hops become one set again. Otherwise a large table would get an entry for each prefix, as
-   * one link after the other fails. An older line that differs then makes its route unknown.
+   * Gives the changes that were stated up to {@code throughMs} the time of the latest one, so that
+   * those with equal next hops become one set again. Otherwise a large table would get an entry for
+   * each prefix, as one link after the other fails. See {@link #applyToMergedEntry} for older
+   * lines.
    */
   void mergeTimes(long throughMs) {
     if (!mayMergeTimes) {
@@ -224,20 +234,22 @@ final class StatedTable {
     }
     long exactThroughMs = Math.max(snapshotTimeMs, OLDEST_TIME_MS);
     PrefixMap.Builder<NextHops> merged = new PrefixMap.Builder<>();
-    boolean hasNewChange = false;
+    long latestMs = NO_TIME;
     for (Map.Entry<Entry, PrefixSet> part : entries.listEntries()) {
-      long statedTimeMs = part.getKey().statedTimeMs();
-      if (exactThroughMs < statedTimeMs && statedTimeMs <= throughMs) {
-        merged.put(part.getValue(), part.getKey().nextHops());
-        hasNewChange |= statedTimeMs > mergedThroughMs;
+      Entry entry = part.getKey();
+      long statedTimeMs = entry.statedTimeMs();
+      if (exactThroughMs < statedTimeMs && statedTimeMs <= throughMs && entry.conflict() == null) {
+        merged.put(part.getValue(), entry.nextHops());
+        latestMs = Math.max(latestMs, statedTimeMs);
       }
     }
-    if (hasNewChange) {
-      mergedThroughMs = throughMs;
+    if (latestMs > mergedThroughMs) {
+      mergedThroughMs = latestMs;
       merged
           .build()
           .forEachGroup(
-              (nextHops, prefixes) -> entries.putEntries(prefixes, new Entry(throughMs, nextHops)));
+              (nextHops, prefixes) ->
+                  entries.putEntries(prefixes, new Entry(mergedThroughMs, nextHops)));
     }
   }
 
@@ -372,13 +384,7 @@ final class StatedTable {
     if (Math.max(snapshotTimeMs, OLDEST_TIME_MS) < statedTimeMs
         && statedTimeMs <= current.statedTimeMs()
         && current.statedTimeMs() <= mergedThroughMs) {
-      // It is no longer known which of the two was stated later.
-      if (update.nextHops().equals(current.nextHops())) {
-        return null;
-      }
-      NextHops members = current.nextHops().toUnknownWith(update.nextHops());
-      changes.addRoutes(prefixes, timeMs, members);
-      return new Entry(current.statedTimeMs(), members);
+      return applyToMergedEntry(prefixes, current, update, timeMs, changes);
     }
     if (statedTimeMs < Math.max(snapshotTimeMs, current.statedTimeMs())
         || (isTie
@@ -398,6 +404,27 @@ final class StatedTable {
       return new Entry(statedTimeMs, nextHops, isTie ? update.tieWatermarkMs() : NO_TIME);
     }
     return isTie ? null : new Entry(statedTimeMs, current.nextHops());
+  }
+
+  /**
+   * It is no longer known whether the entry or {@code update} was stated later. The route is known
+   * only while the latest such update agrees with the entry, as it does after a repeated input.
+   */
+  private static @Nullable Entry applyToMergedEntry(
+      PrefixSet prefixes, Entry current, Entry update, long timeMs, DeviceChanges changes) {
+    Conflict conflict = current.conflict();
+    NextHops mergedHops = conflict == null ? current.nextHops() : conflict.mergedHops();
+    boolean agrees = update.nextHops().equals(mergedHops);
+    if (conflict == null ? agrees : update.statedTimeMs() < conflict.lineTimeMs()) {
+      return null;
+    }
+    NextHops nextHops = agrees ? mergedHops : mergedHops.toUnknownWith(update.nextHops());
+    changes.addRoutes(prefixes, timeMs, nextHops);
+    return new Entry(
+        current.statedTimeMs(),
+        nextHops,
+        NO_TIME,
+        agrees ? null : new Conflict(mergedHops, update.statedTimeMs()));
   }
 
   private void markUnknown(long statedTimeMs) {

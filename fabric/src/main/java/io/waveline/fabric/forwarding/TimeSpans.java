@@ -73,7 +73,7 @@ final class TimeSpans {
     return setFrom(maxTimeMs, contains(Long.MAX_VALUE));
   }
 
-  /** Like {@link DeviceRoutes#slice}: the result depends only on the times within the bounds. */
+  /** The result depends only on the times within the bounds. */
   TimeSpans slice(long fromMs, long toMs) {
     if (isEmpty()) {
       return this;
