@@ -53,7 +53,9 @@ class ReleasedDataTest {
     "a712c322, false, 3768, 3595, L101, L120, L87",
     "a712c322, true, 3768, 3595, L101, L120, L87",
     "f06492c2, false, 3768, 3595, L101, L120, L87",
-    "f06492c2, true, 3768, 3595, L101, L120, L87"
+    "f06492c2, true, 3768, 3595, L101, L120, L87",
+    "e9d04f72, false, 3904, 3909, L101,,",
+    "e9d04f72, true, 3904, 3909, L101,,"
   })
   void givesTheSameResponsesAndCountsSpooledRecordsOnce(
       String release,
@@ -107,6 +109,8 @@ class ReleasedDataTest {
       assertThat(Long.compare(historyId, HistoryIds.UNASSIGNED))
           .isEqualTo(isRestored || !List.of("236a423", "d35e9d7").contains(release) ? 1 : -1);
       assertThat(verifyWindow(cluster, endMs)).isEqualTo("match");
+      // This window starts from the blobs of the partitions, and the one before from the release's.
+      assertThat(verifyWindow(cluster, endMs + 5_000)).isEqualTo("match");
     }
   }
 
