@@ -76,7 +76,7 @@ class ClusterSimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DELAYED_COMMIT", "PARTIAL_UPGRADE"})
+  @EnumSource(names = {"DELAYED_COMMIT", "PARTIAL_UPGRADE", "FAILURE_DURING_STORAGE"})
   void keepsPromisesUnderOneFaultKind(FaultKind kind) {
     StringBuilder trace = new StringBuilder();
     for (long seed = 1; seed <= 3; seed++) {

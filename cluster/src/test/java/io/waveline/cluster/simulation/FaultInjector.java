@@ -76,6 +76,7 @@ final class FaultInjector {
       case PAUSE_UNTIL_NEXT_ATTEMPT -> pauseLocalizer(name, hosts, durationMs);
       case DELAYED_COMMIT -> delayNextCommit(name, durationMs);
       case REDUCER_FAILURE -> failNextReducer(name, durationMs);
+      case FAILURE_DURING_STORAGE -> failDuringStorage(name, durationMs);
       case PARTITION -> cutOff(name, addSenders(hosts), Direction.BOTH, durationMs);
       case ONE_WAY_PARTITION ->
           cutOff(
@@ -246,6 +247,34 @@ final class FaultInjector {
                 delayMs, () -> failReducer(name + " in " + stage, machine, durationMs));
           }
         });
+    return true;
+  }
+
+  private boolean failDuringStorage(String name, long durationMs) {
+    FaultKind kind =
+        shuffle(
+                List.of(
+                    FaultKind.POWER_LOSS,
+                    FaultKind.CLUSTER_RESTART,
+                    FaultKind.LARGEST_MINORITY_LOSS,
+                    FaultKind.ZONE_LOSS,
+                    FaultKind.EMPTY_DISK,
+                    FaultKind.OLD_DISK,
+                    FaultKind.CORRUPT_FILES,
+                    FaultKind.FULL_DISK,
+                    FaultKind.REMOVE_MEMBER))
+            .getFirst();
+    // Each node gets a file from every reducer, and three from the localizer.
+    int maxFileCount = cluster.analyzers.size() * random.nextInt(4, 9);
+    int fileCount = random.nextInt(maxFileCount);
+    new StorageProgress(cluster)
+        .runAfterFiles(
+            fileCount,
+            () -> {
+              if (canStartFault() && startFault(kind, durationMs)) {
+                cluster.trace("FAULT %s is %s after %d files".formatted(name, kind, fileCount));
+              }
+            });
     return true;
   }
 

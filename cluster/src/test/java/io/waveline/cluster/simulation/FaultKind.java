@@ -14,6 +14,8 @@ enum FaultKind {
    * A reducer is killed, paused, cut off or reset during or just after a round of a random stage.
    */
   REDUCER_FAILURE,
+  /** Nodes lose their power, network or disk when a random share of a window's blobs is stored. */
+  FAILURE_DURING_STORAGE,
   PARTITION,
   ONE_WAY_PARTITION,
   /** Two analyzers cannot reach each other, but reach all others. */

@@ -152,6 +152,9 @@ final class Publications {
         if (!state.isInGap(startMs)) {
           cluster.proposals.checkCommit(state.getRecentWindow(startMs));
         }
+        if (windowCount == windows.size() && state.getLastWindow().line().startMs() == startMs) {
+          new StorageProgress(cluster).checkLastCheckpoint(state);
+        }
         compareWindow(state.getRecentWindow(startMs).line());
       }
       Invariant.READY_NODE_IS_CAUGHT_UP.require(
