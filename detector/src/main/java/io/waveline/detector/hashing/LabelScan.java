@@ -142,17 +142,8 @@ public final class LabelScan {
             settings.getTracedToMs(exportTimeMs),
             (columns.endUs[row] + columns.timeResolutionUs[row]) / 1000 + uncertaintyMs);
     long fromMs = Math.min(toMs, columns.startUs[row] / 1000 - uncertaintyMs);
-    int ingressIfindex = columns.ingressIfindex[row];
-    // The tracer hashes the ifindex of a cable, never that of a LAG.
-    boolean hasIngressPort = topology.findIngressLink(exporter, ingressIfindex) != Topology.NONE;
-    addInterface(
-        exporter,
-        columns.egressIfindex[row],
-        0,
-        readInput(columns, row, hasIngressPort ? ingressIfindex : 0),
-        fromMs,
-        toMs);
-    addInterface(exporter, ingressIfindex, 1, readInput(columns, row, 0), fromMs, toMs);
+    addInterface(columns, row, exporter, 0, fromMs, toMs);
+    addInterface(columns, row, exporter, 1, fromMs, toMs);
   }
 
   /**
@@ -160,7 +151,8 @@ public final class LabelScan {
    * interface and 1 for an ingress interface.
    */
   private void addInterface(
-      int exporter, int ifindex, int direction, HashInput input, long fromMs, long toMs) {
+      RecordColumns columns, int row, int exporter, int direction, long fromMs, long toMs) {
+    int ifindex = (direction == 0 ? columns.egressIfindex : columns.ingressIfindex)[row];
     Bundles lags = topology.getBundles();
     int outwardLeader = ifindex == 0 ? Topology.NONE : lags.findReportedLeader(exporter, ifindex);
     if (outwardLeader == Topology.NONE) {
@@ -171,6 +163,11 @@ public final class LabelScan {
     if (!opaqueSwitches.get(device) && lags.testBundled(leader) == 0) {
       return;
     }
+    // The tracer hashes the ifindex of a cable, never that of a LAG.
+    boolean hasIngressPort =
+        direction == 0
+            && topology.findIngressLink(exporter, columns.ingressIfindex[row]) != Topology.NONE;
+    HashInput input = readInput(columns, row, hasIngressPort ? columns.ingressIfindex[row] : 0);
     if (tunnels.isTransitSwitch(device)
         || tunnels.findEndpoint(new IpAddress(input.destinationHigh(), input.destinationLow()))
             != Topology.NONE) {

@@ -15,6 +15,8 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 public final class CounterPool {
   private final Deque<long[]> idleWords = new ConcurrentLinkedDeque<>();
 
+  private final Deque<long[]> idleCableWords = new ConcurrentLinkedDeque<>();
+  private final Deque<HopReports> idleReports = new ConcurrentLinkedDeque<>();
   private final Deque<Deque<OutlierStore.Page>> idlePages = new ConcurrentLinkedDeque<>();
 
   /** The stores of abandoned workers leave this map when they are collected. */
@@ -39,13 +41,36 @@ public final class CounterPool {
 
   /** Returns a zeroed array of at least {@code wordCount} elements. */
   long[] borrowWords(int wordCount) {
-    long[] words = idleWords.poll();
+    return borrowWords(idleWords, wordCount);
+  }
+
+  /** Like {@link #borrowWords(int)}, for {@link CableScan}. */
+  long[] borrowCableWords(int wordCount) {
+    return borrowWords(idleCableWords, wordCount);
+  }
+
+  private static long[] borrowWords(Deque<long[]> idle, int wordCount) {
+    long[] words = idle.poll();
     return words == null || words.length < wordCount ? new long[wordCount] : words;
   }
 
   /** All of {@code words} must be 0. */
   void returnWords(long[] words) {
     idleWords.push(words);
+  }
+
+  /** All of {@code words} must be 0. */
+  void returnCableWords(long[] words) {
+    idleCableWords.push(words);
+  }
+
+  HopReports borrowReports() {
+    return Objects.requireNonNullElseGet(idleReports.poll(), HopReports::new);
+  }
+
+  void returnReports(HopReports reports) {
+    reports.clearReports();
+    idleReports.push(reports);
   }
 
   /** Returns the pages of one earlier worker. Those that the caller does not use are freed. */

@@ -12,6 +12,7 @@ import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /** The core links that a worker's exporters report behind opaque hashes. */
@@ -32,16 +33,27 @@ final class HopReports {
   }
 
   void addRecords(Topology topology, int hop, int count) {
-    if (recordCounts.length == 0) {
+    if (recordCounts.length < 2 * topology.getDirectedLinkCount()) {
       recordCounts = new int[2 * topology.getDirectedLinkCount()];
     }
     recordCounts[hop] += count;
     reportedLinks.set(ReportKeys.getDirectedLink(hop));
   }
 
+  /** Keeps the arrays for the next window, unless a surge has left them too large. */
+  void clearReports() {
+    int capacity = 2 * keys.size();
+    keys.clear();
+    keys.trim(capacity);
+    levels.clear();
+    levels.trim(capacity);
+    Arrays.fill(recordCounts, 0);
+    reportedLinks.clear();
+  }
+
   /** Adds the reports on candidates and on their parallel links, which exclude the candidates. */
   void collectReports(EvidenceQuery query, Topology topology, EvidenceSummary summary) {
-    if (recordCounts.length == 0) {
+    if (reportedLinks.isEmpty()) {
       return;
     }
     ParallelLinks parallel = ParallelLinks.of(topology);

@@ -34,13 +34,16 @@ final class RetainedRecords {
   private final Topology topology;
   private final Tracer tracer;
 
-  final HopReports hopReports = new HopReports();
+  final HopReports hopReports;
+  private final CounterPool pool;
 
   RetainedRecords(Topology topology, Tracer tracer, GroupTable groups, CounterPool pool) {
 
     this.topology = topology;
     this.tracer = tracer;
     this.groups = groups;
+    this.pool = pool;
+    hopReports = pool.borrowReports();
     outliers = new OutlierStore(pool, topology.hasHostPrefixes());
   }
 
@@ -55,6 +58,7 @@ final class RetainedRecords {
     }
     groups.addHistograms(collector.excludedCounts, summary.getExcludedHistograms());
     hopReports.collectReports(query, topology, summary);
+    pool.returnReports(hopReports);
     return summary;
   }
 

@@ -47,6 +47,17 @@ public final class WindowWorker {
    * exporter go to one worker. The worker keeps a reference to {@code data}.
    */
   public void addBatch(byte[] data, int offset, int length) {
+    addMessages(data, offset, length);
+    analysis.countReadyMessages();
+  }
+
+  /** Like {@link #addBatch} for each. It is faster, since all are ordered by exporter together. */
+  public void addBatches(List<byte[]> batches) {
+    batches.forEach(batch -> addMessages(batch, 0, batch.length));
+    analysis.countReadyMessages();
+  }
+
+  private void addMessages(byte[] data, int offset, int length) {
     if (isFrozen) {
       throw new IllegalStateException(
           "a batch arrived after the first query of the window at " + context.startMs() + " ms");
@@ -57,7 +68,6 @@ public final class WindowWorker {
         analysis.handleReplacement(message);
       }
     }
-    analysis.countReadyMessages();
   }
 
   /** Announces the model that the first query is expected to contain. */
@@ -104,7 +114,7 @@ public final class WindowWorker {
     BinaryWriter writer = new BinaryWriter().writeBoolean(isFirstRound);
     if (isFirstRound) {
       setModel(detectorQuery);
-      unreadBatches.forEach(this::addBatch);
+      addBatches(unreadBatches);
       unreadBatches = List.of();
       isFrozen = true;
       MessageList sflowMessages = new MessageList();

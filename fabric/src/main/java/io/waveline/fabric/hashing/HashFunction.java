@@ -4,6 +4,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.forwarding.HashInput;
+import io.waveline.fabric.forwarding.PredictionBatch;
 
 /** A family of 32-bit hashes whose members differ by their seed. Many switches share one. */
 public sealed interface HashFunction permits LinearHash, SeededHash {
@@ -11,6 +12,11 @@ public sealed interface HashFunction permits LinearHash, SeededHash {
   String getName();
 
   int computeHash(HashInput input, int seed);
+
+  /** Like the above, for selection {@code index} of {@code batch}. */
+  default int computeHash(PredictionBatch batch, int index, int seed) {
+    return computeHash(batch.createInput(index), seed);
+  }
 
   /** Returns whether the hash depends on {@link HashInput#ingressIfindex}. */
   boolean usesIngress();

@@ -48,21 +48,21 @@ public enum KeyField {
       input.sourceHigh(),
       input.destinationLow(),
       input.destinationHigh(),
-      packPorts(input),
+      packPorts(input.ports(), input.ingressIfindex()),
       0,
       0
     };
-    int portBit = getPortBit(input);
+    int portBit = getPortBit(input.ingressIfindex());
     vector[portBit / Long.SIZE] = 1L << portBit;
     return vector;
   }
 
   /** Returns the word of the vector that begins with {@link #DESTINATION_PORT}. */
-  static long packPorts(HashInput input) {
-    return Integer.toUnsignedLong(input.ports()) | (input.ingressIfindex() & 0xffffL) << 32;
+  static long packPorts(int ports, int ingressIfindex) {
+    return Integer.toUnsignedLong(ports) | (ingressIfindex & 0xffffL) << 32;
   }
 
-  static int getPortBit(HashInput input) {
-    return FIRST_PORT_BIT + Integer.remainderUnsigned(input.ingressIfindex(), PORT_BIT_COUNT);
+  static int getPortBit(int ingressIfindex) {
+    return FIRST_PORT_BIT + Integer.remainderUnsigned(ingressIfindex, PORT_BIT_COUNT);
   }
 }

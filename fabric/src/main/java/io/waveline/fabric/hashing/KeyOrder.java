@@ -11,12 +11,25 @@ public enum KeyOrder {
   SORTED_ENDPOINTS;
 
   public HashInput sortFields(HashInput input) {
-    return switch (this) {
-      case UNSORTED -> input;
-      case SORTED_FIELDS ->
-          input.swapFields(
-              input.isSourceGreater(), input.getSourcePort() > input.getDestinationPort());
-      case SORTED_ENDPOINTS -> input.swapFields(input.isSourceGreater(), input.isSourceGreater());
-    };
+    long addressMask =
+        maskAddressSwap(
+            input.sourceHigh(), input.sourceLow(), input.destinationHigh(), input.destinationLow());
+    return input.swapFields(addressMask != 0, maskPortSwap(input.ports(), addressMask) != 0);
+  }
+
+  /**
+   * Returns all ones if the addresses change places, and otherwise 0. A branch on that would be
+   * mispredicted for half of the flows.
+   */
+  long maskAddressSwap(long sourceHigh, long sourceLow, long destinationHigh, long destinationLow) {
+    int order =
+        2 * Integer.signum(Long.compareUnsigned(destinationHigh, sourceHigh))
+            + Integer.signum(Long.compareUnsigned(destinationLow, sourceLow));
+    return (order >> 31) & (this == UNSORTED ? 0 : -1);
+  }
+
+  /** Like {@link #maskAddressSwap}, whose result is {@code addressMask}, for the ports. */
+  int maskPortSwap(int ports, long addressMask) {
+    return this == SORTED_FIELDS ? ((ports & 0xffff) - (ports >>> 16)) >> 31 : (int) addressMask;
   }
 }

@@ -22,6 +22,9 @@ public final class LearnedHashes implements MemberPredictor {
   private final long[] sortedKeys;
   private final BitSet devices = new BitSet();
 
+  /** Absent until a batch is predicted. */
+  private volatile @Nullable ModelTable table;
+
   /** Takes ownership of {@code models}. */
   public LearnedHashes(Long2ObjectOpenHashMap<GroupModel> models) {
     this.models = models;
@@ -46,40 +49,14 @@ public final class LearnedHashes implements MemberPredictor {
         : members.getLink(rank);
   }
 
-  /**
-   * The models of a large fabric exceed the cache, so each level of references is read in a loop
-   * whose misses overlap.
-   */
   @Override
   public void predictRanks(PredictionBatch batch) {
-    GroupModel[] found = new GroupModel[batch.size];
-    int[] indexes = new int[batch.size];
-    int count = 0;
-    for (int index = 0; index < batch.size; index++) {
-      GroupModel model =
-          findModel(
-              GroupKeys.createKey(
-                  batch.devices[index], batch.signatures[index], batch.inputs[index]));
-      if (model != null) {
-        found[count] = model;
-        indexes[count++] = index;
-      }
+    ModelTable known = table;
+    if (known == null) {
+      known = new ModelTable(models);
+      table = known;
     }
-    int[] slots = new int[count];
-    for (int position = 0; position < count; position++) {
-      // Java has no prefetch instruction, so this sum is stored and later overwritten.
-      slots[position] =
-          found[position].selector().window().width() + found[position].ranks().length;
-    }
-    for (int position = 0; position < count; position++) {
-      slots[position] =
-          found[position]
-              .selector()
-              .selectSlot(batch.inputs[indexes[position]], found[position].memberCount());
-    }
-    for (int position = 0; position < count; position++) {
-      batch.ranks[indexes[position]] = found[position].getRank(slots[position]);
-    }
+    known.predictRanks(batch);
   }
 
   public @Nullable GroupModel findModel(long groupKey) {

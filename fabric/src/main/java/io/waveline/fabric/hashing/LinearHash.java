@@ -2,7 +2,9 @@ package io.waveline.fabric.hashing;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.IpAddress;
 import io.waveline.fabric.forwarding.HashInput;
+import io.waveline.fabric.forwarding.PredictionBatch;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -68,18 +70,56 @@ public final class LinearHash implements HashFunction {
 
   @Override
   public int computeHash(HashInput input, int seed) {
-    HashInput key = keyOrder.sortFields(input);
-    int hash = seed ^ hashBytes(KeyField.DESTINATION_PORT.firstBit, KeyField.packPorts(key), 6);
-    if (key.isIpv4()) {
+    return seed
+        ^ hashFields(
+            input.sourceHigh(),
+            input.sourceLow(),
+            input.destinationHigh(),
+            input.destinationLow(),
+            input.ports(),
+            input.ingressIfindex());
+  }
+
+  @Override
+  public int computeHash(PredictionBatch batch, int index, int seed) {
+    return seed
+        ^ hashFields(
+            batch.getSourceHigh(index),
+            batch.getSourceLow(index),
+            batch.getDestinationHigh(index),
+            batch.getDestinationLow(index),
+            batch.getPorts(index),
+            batch.ingressIfindexes[index]);
+  }
+
+  private int hashFields(
+      long sourceHigh,
+      long sourceLow,
+      long destinationHigh,
+      long destinationLow,
+      int ports,
+      int ingressIfindex) {
+    long addressMask =
+        keyOrder.maskAddressSwap(sourceHigh, sourceLow, destinationHigh, destinationLow);
+    long highSwap = (sourceHigh ^ destinationHigh) & addressMask;
+    long lowSwap = (sourceLow ^ destinationLow) & addressMask;
+    int sortedPorts =
+        Integer.rotateLeft(ports, Short.SIZE & keyOrder.maskPortSwap(ports, addressMask));
+    int hash =
+        hashBytes(
+            KeyField.DESTINATION_PORT.firstBit, KeyField.packPorts(sortedPorts, ingressIfindex), 6);
+    if (IpAddress.isIpv4(sourceHigh ^ highSwap, sourceLow ^ lowSwap)) {
       hash ^=
-          hashBytes(KeyField.SOURCE.firstBit, key.sourceLow(), Integer.BYTES)
-              ^ hashBytes(KeyField.DESTINATION.firstBit, key.destinationLow(), Integer.BYTES);
+          hashBytes(KeyField.SOURCE.firstBit, sourceLow ^ lowSwap, Integer.BYTES)
+              ^ hashBytes(KeyField.DESTINATION.firstBit, destinationLow ^ lowSwap, Integer.BYTES);
     } else {
       hash ^=
-          hashIpv6Address(KeyField.SOURCE, key.sourceHigh(), key.sourceLow())
-              ^ hashIpv6Address(KeyField.DESTINATION, key.destinationHigh(), key.destinationLow());
+          hashIpv6Address(KeyField.SOURCE, sourceHigh ^ highSwap, sourceLow ^ lowSwap)
+              ^ hashIpv6Address(
+                  KeyField.DESTINATION, destinationHigh ^ highSwap, destinationLow ^ lowSwap);
     }
-    return usesIngress ? hash ^ columns[KeyField.getPortBit(key)] : hash;
+    // The columns of the ports are 0 unless the function uses the ingress.
+    return hash ^ columns[KeyField.getPortBit(ingressIfindex)];
   }
 
   private int hashIpv6Address(KeyField field, long high, long low) {

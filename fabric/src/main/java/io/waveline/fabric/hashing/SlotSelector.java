@@ -18,7 +18,11 @@ public record SlotSelector(HashFunction function, int seed, BitWindow window, Re
 
   /** Returns whether {@code input} has every field that the function reads. */
   public boolean canHash(HashInput input) {
-    return input.ingressIfindex() != 0 || !function.usesIngress();
+    return canHash(input.ingressIfindex());
+  }
+
+  boolean canHash(int ingressIfindex) {
+    return ingressIfindex != 0 || !function.usesIngress();
   }
 
   /** Returns {@link #NO_SLOT} for an input for which the function is not known. */

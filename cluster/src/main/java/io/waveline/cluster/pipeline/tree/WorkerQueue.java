@@ -7,10 +7,13 @@ import io.waveline.flow.FlowMessage;
 import io.waveline.window.WindowContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -21,7 +24,14 @@ import org.jspecify.annotations.Nullable;
 /** Passes its inputs to one {@link WindowWorker}, in one task of the compute pool at a time. */
 final class WorkerQueue {
   /** About 20 ms of work, so that a query of an earlier window does not wait long for a core. */
-  private static final int MAX_TASK_BYTES = 1 << 20;
+  private static final int MAX_TASK_BYTES = 2 << 20;
+
+  /** The batches of a shard follow each other, so that its tables stay in the cache. */
+  private static final Comparator<QueuedBatch> BATCH_ORDER =
+      Comparator.comparingInt(QueuedBatch::shardIndex).thenComparingInt(QueuedBatch::arrivalIndex);
+
+  @SuppressWarnings("ArrayRecordComponent") // Batches are never compared for equality.
+  private record QueuedBatch(int shardIndex, int arrivalIndex, byte[] messages) {}
 
   private record Request(
       Function<ResumableWorker, List<byte[]>> function, Consumer<List<byte[]>> callback) {}
@@ -34,7 +44,7 @@ final class WorkerQueue {
    * By the time up to which their first message needs routes. The worker would count all that wait
    * for a second's routes in one long task, and no longer from the cache.
    */
-  private final NavigableMap<Long, Deque<byte[]>> batches = new TreeMap<>();
+  private final NavigableMap<Long, Queue<QueuedBatch>> batches = new TreeMap<>();
 
   private long routedMs = Long.MIN_VALUE;
 
@@ -71,8 +81,8 @@ final class WorkerQueue {
     batches
         .computeIfAbsent(
             services.state().getSettings(batch.windowStartMs).getTracedToMs(exportTimeMs),
-            _ -> new ArrayDeque<>())
-        .add(batch.messages);
+            _ -> new PriorityQueue<>(BATCH_ORDER))
+        .add(new QueuedBatch(batch.shardIndex, addedBatches.size(), batch.messages));
     startTask();
   }
 
@@ -129,8 +139,8 @@ final class WorkerQueue {
 
   long countReadyBytes() {
     return batches.headMap(routedMs, true).values().stream()
-        .flatMap(Deque::stream)
-        .mapToLong(batch -> batch.length)
+        .flatMap(Queue::stream)
+        .mapToLong(batch -> batch.messages.length)
         .sum();
   }
 
@@ -182,14 +192,17 @@ final class WorkerQueue {
   /** Selects the batches of one task, and returns their size. */
   private long moveBatchesToUpdates() {
     long byteCount = 0;
+    List<byte[]> selected = new ArrayList<>();
     while (hasReadyBatch() && byteCount < MAX_TASK_BYTES) {
-      Deque<byte[]> earliest = batches.firstEntry().getValue();
-      byte[] batch = earliest.remove();
+      Queue<QueuedBatch> earliest = batches.firstEntry().getValue();
+      selected.add(earliest.remove().messages);
       if (earliest.isEmpty()) {
         batches.pollFirstEntry();
       }
-      byteCount += batch.length;
-      updates.add(target -> target.addBatch(batch));
+      byteCount += selected.getLast().length;
+    }
+    if (!selected.isEmpty()) {
+      updates.add(target -> target.addBatches(selected));
     }
     return byteCount;
   }

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 
@@ -32,6 +31,11 @@ import java.util.stream.IntStream;
 public final class WorkerBenchmark {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final int STEP_THREAD_COUNT = 4;
+  private static final int SHARD_COUNT = 48;
+  private static final int TASK_BYTES = 2 << 20;
+
+  /** {@code position} is the share of the exporter's bytes that precede the message. */
+  private record Arrival(FlowMessage message, int shard, double position) {}
 
   private final CounterPool pool = new CounterPool();
   private final WindowContext context;
@@ -39,8 +43,8 @@ public final class WorkerBenchmark {
   /** The model, followed by the query of each round. */
   private final List<byte[]> queries;
 
-  /** The messages of each export second in order of time, as routes release them on a node. */
-  private final List<byte[]> batches;
+  /** As in the tasks of a node: by export second, by shard, and then in order of arrival. */
+  private final List<byte[]> batches = new ArrayList<>();
 
   private final long recordCount;
 
@@ -54,16 +58,21 @@ public final class WorkerBenchmark {
       Files.write(queryFile, writer.toByteArray());
     }
     queries = new BinaryReader(Files.readAllBytes(queryFile)).readList(BinaryReader::readBytes);
-    List<FlowMessage> messages = selectMessages(window.batchesBySwitch(), workerCount);
-    recordCount = messages.stream().mapToLong(FlowMessage::getRecordCount).sum();
-    messages.sort(Comparator.comparingLong(FlowMessage::getExportTimeMs));
-    TreeMap<Long, BinaryWriter> batchesBySecond = new TreeMap<>();
-    for (FlowMessage message : messages) {
-      message.writeTo(
-          batchesBySecond.computeIfAbsent(
-              message.getExportTimeMs() / 1000, _ -> new BinaryWriter()));
+    List<Arrival> arrivals = selectMessages(window.batchesBySwitch(), workerCount);
+    recordCount = arrivals.stream().mapToLong(arrival -> arrival.message.getRecordCount()).sum();
+    arrivals.sort(
+        Comparator.comparingLong((Arrival arrival) -> arrival.message.getExportTimeMs() / 1000)
+            .thenComparingInt(Arrival::shard)
+            .thenComparingDouble(Arrival::position));
+    BinaryWriter batch = new BinaryWriter();
+    for (Arrival arrival : arrivals) {
+      if (batch.size() >= TASK_BYTES) {
+        batches.add(batch.toByteArray());
+        batch.clear();
+      }
+      arrival.message.writeTo(batch);
     }
-    batches = batchesBySecond.values().stream().map(BinaryWriter::toByteArray).toList();
+    batches.add(batch.toByteArray());
   }
 
   /** The arguments are the recording, the number of workers that share it, and that of passes. */
@@ -76,18 +85,23 @@ public final class WorkerBenchmark {
   }
 
   /** Returns the messages of consecutive switches that have a worker's share of the bytes. */
-  private static List<FlowMessage> selectMessages(List<byte[]> batchesBySwitch, int workerCount) {
+  private static List<Arrival> selectMessages(List<byte[]> batchesBySwitch, int workerCount) {
     long remainingBytes =
         batchesBySwitch.stream().mapToLong(batch -> batch.length).sum() / workerCount;
-    List<FlowMessage> messages = new ArrayList<>();
+    List<Arrival> arrivals = new ArrayList<>();
     for (int index = 0; remainingBytes > 0; index++) {
       byte[] batch = batchesBySwitch.get(index);
-      for (int offset = 0; offset < batch.length; offset += messages.getLast().getLength()) {
-        messages.add(new FlowMessage().wrap(batch, offset));
+      int shard = index * SHARD_COUNT / batchesBySwitch.size();
+      for (int offset = 0;
+          offset < batch.length;
+          offset += arrivals.getLast().message.getLength()) {
+        arrivals.add(
+            new Arrival(
+                new FlowMessage().wrap(batch, offset), shard, (double) offset / batch.length));
       }
       remainingBytes -= batch.length;
     }
-    return messages;
+    return arrivals;
   }
 
   private List<byte[]> runStep(RecordedWindow window) {
