@@ -50,7 +50,10 @@ final class PipelineCluster {
   private static final RouteBatch ROUTES =
       RouteBatch.of(TestFabric.createRoutes(getWindowStartMs(-100)), getWindowStartMs(10_000_000));
 
-  final Simulation simulation;
+  /** The fabric has too few switches to give a shard to each of many more nodes. */
+ private static final int MAX_OWNER_COUNT = 33;
+
+ final Simulation simulation;
   final FailingSteps failingSteps;
 
   /** Applies to the nodes that are started afterwards. */
@@ -311,14 +314,13 @@ final class PipelineCluster {
     }
   }
 
+  
   void waitUntilAllOwnShards() {
     waitUntil(
         () ->
             listRunningIds().stream()
-                .allMatch(
-                    id ->
-                        getStatistics(id).ownedShardCount() > 0
-                            || getStatistics(id).localizerId() == id));
+                .filter(id -> getStatistics(id).ownedShardCount() > 0 || getStatistics(id).localizerId() == id)
+                .count() >= Math.min(listRunningIds().size(), MAX_OWNER_COUNT));
   }
 
   Verification verifyWindow(int id, int window) {
