@@ -51,9 +51,9 @@ final class PipelineCluster {
       RouteBatch.of(TestFabric.createRoutes(getWindowStartMs(-100)), getWindowStartMs(10_000_000));
 
   /** The fabric has too few switches to give a shard to each of many more nodes. */
- private static final int MAX_OWNER_COUNT = 33;
+  private static final int MAX_OWNER_COUNT = 33;
 
- final Simulation simulation;
+  final Simulation simulation;
   final FailingSteps failingSteps;
 
   /** Applies to the nodes that are started afterwards. */
@@ -314,13 +314,16 @@ final class PipelineCluster {
     }
   }
 
-  
   void waitUntilAllOwnShards() {
     waitUntil(
         () ->
             listRunningIds().stream()
-                .filter(id -> getStatistics(id).ownedShardCount() > 0 || getStatistics(id).localizerId() == id)
-                .count() >= Math.min(listRunningIds().size(), MAX_OWNER_COUNT));
+                    .filter(
+                        id ->
+                            getStatistics(id).ownedShardCount() > 0
+                                || getStatistics(id).localizerId() == id)
+                    .count()
+                >= Math.min(listRunningIds().size(), MAX_OWNER_COUNT));
   }
 
   Verification verifyWindow(int id, int window) {

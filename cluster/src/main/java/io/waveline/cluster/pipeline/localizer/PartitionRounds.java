@@ -73,7 +73,7 @@ final class PartitionRounds {
         TreeRequest.Type.LOAD_PARTITIONS,
         reducerId ->
             RequestControl.newBuilder()
-                .addAllPartitions(placement.partitionsByReducerId().get(reducerId))
+                .addAllPartitions(placement.listPartitions(reducerId))
                 .setCheckpointSource(ByteString.copyFrom(checkpointSource))
                 .setDiscardsWindows(isFirstOfRunner)
                 .build(),

@@ -13,6 +13,8 @@ public record StragglerTimeout(long durationMs) {
   private static final long DURATION_PER_LEVEL_MS = 5_000;
 
   /**
+   * Returns the timeout of one attempt.
+   *
    * @param failedAttemptCount attempts since the last commit. They extend the timeout, so that an
    *     overloaded cluster finishes its window instead of restarting it forever.
    * @param height the number of levels below the node that waits

@@ -7,8 +7,8 @@ import io.waveline.window.Parallelism;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 public record ReducerPlacement(
     Topology topology,
     PartitionLayout layout,
-    SortedMap<Integer, List<Integer>> partitionsByReducerId) {
+    NavigableMap<Integer, List<Integer>> partitionsByReducerId) {
 
   /**
    * Returns the placement of {@code assignment}, whose topology is {@code topology}. A leader of an
@@ -32,7 +32,7 @@ public record ReducerPlacement(
       return createCentral(assignment.getLocalizer().id(), topology, layout);
     }
 
-    SortedMap<Integer, List<Integer>> partitionsByReducerId = new TreeMap<>();
+    NavigableMap<Integer, List<Integer>> partitionsByReducerId = new TreeMap<>();
     for (int partition = 0; partition < layout.getPartitionCount(); partition++) {
       int reducerId = assignment.nodes().get(assignment.reducerIndexes().get(partition)).id();
       partitionsByReducerId.computeIfAbsent(reducerId, _ -> new ArrayList<>()).add(partition);
@@ -50,6 +50,10 @@ public record ReducerPlacement(
             Map.of(reducerId, IntStream.range(0, layout.getPartitionCount()).boxed().toList())));
   }
 
+  public List<Integer> listPartitions(int memberId) {
+    return partitionsByReducerId.getOrDefault(memberId, List.of());
+  }
+
   /** Returns whether the member {@code memberId} runs all partitions. */
   public boolean isCentral(int memberId) {
     return partitionsByReducerId.keySet().equals(Set.of(memberId));
@@ -61,7 +65,7 @@ public record ReducerPlacement(
    *
    * @param includesEmpty whether a reducer without a message gets an empty bundle
    */
-  public SortedMap<Integer, byte[]> encodeByReducer(
+  public NavigableMap<Integer, byte[]> encodeByReducer(
       PartitionBundle bundle, boolean includesEmpty, int localId, Parallelism parallelism) {
     List<Integer> reducerIds =
         partitionsByReducerId.entrySet().stream()
@@ -71,16 +75,11 @@ public record ReducerPlacement(
                         || entry.getValue().stream().anyMatch(bundle.getMessages()::containsKey))
             .map(Map.Entry::getKey)
             .toList();
-    SortedMap<Integer, byte[]> encoded = new TreeMap<>();
+    NavigableMap<Integer, byte[]> encoded = new TreeMap<>();
     parallelism
         .mapElements(
             reducerIds,
-            id ->
-                Map.entry(
-                    id,
-                    bundle
-                        .selectPartitions(partitionsByReducerId.getOrDefault(id, List.of()))
-                        .encode(id != localId)))
+            id -> Map.entry(id, bundle.selectPartitions(listPartitions(id)).encode(id != localId)))
         .forEach(entry -> encoded.put(entry.getKey(), entry.getValue()));
     return encoded;
   }

@@ -1,15 +1,15 @@
 package io.waveline.cluster.pipeline.leader;
 
-import io.waveline.cluster.pipeline.protocol.AttemptReport.Suspicion;
-import io.waveline.cluster.pipeline.protocol.AttemptReport.Cause;
-import java.util.TreeMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.cluster.pipeline.protocol.AttemptReport.Cause;
+import io.waveline.cluster.pipeline.protocol.AttemptReport.Suspicion;
 import io.waveline.consensus.ControlCluster;
 import io.waveline.consensus.LiveMember;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -48,12 +48,15 @@ class ExclusionListTest {
     exclusions.update(listMembers(5, 1), Set.of(), 0);
     List<Suspicion> failure = List.of(new Suspicion(4, Cause.REQUEST_FAILED));
 
-    assertThat(exclusions.applySuspicions(Map.of(1, failure, 2, failure, 3, failure), 1_000)).isTrue();
+    assertThat(exclusions.applySuspicions(Map.of(1, failure, 2, failure, 3, failure), 1_000))
+        .isTrue();
     assertThat(exclusions.getExcludedIds()).isEmpty();
   }
 
   private static List<Suspicion> listFailures(IntStream ids, int parity) {
-    return ids.filter(id -> id % 2 == parity).mapToObj(id -> new Suspicion(id, Cause.REQUEST_FAILED)).toList();
+    return ids.filter(id -> id % 2 == parity)
+        .mapToObj(id -> new Suspicion(id, Cause.REQUEST_FAILED))
+        .toList();
   }
 
   private static List<LiveMember> listMembers(int count, long incarnationOfMember4) {

@@ -1,23 +1,23 @@
 package io.waveline.cluster.pipeline.leader;
 
-import java.util.IntSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.ShardLoad;
 import io.waveline.cluster.pipeline.reducer.ReducerPlacement;
 import io.waveline.common.ContentHash;
-import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.common.IpAddress;
+import io.waveline.consensus.ControlCluster;
+import io.waveline.consensus.LiveMember;
+import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.TopologyBuilder;
-import io.waveline.consensus.ControlCluster;
-import io.waveline.consensus.LiveMember;
 import java.util.Collections;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,7 +34,8 @@ class ReducerPlannerTest {
   private static final Topology TOPOLOGY = createTopology();
   private static final PartitionLayout LAYOUT = PartitionLayout.of(TOPOLOGY, 1);
 
-  private final AttemptPlanner planner = new AttemptPlanner(ContentHash.of(new byte[0]), TOPOLOGY, 1);
+  private final AttemptPlanner planner =
+      new AttemptPlanner(ContentHash.of(new byte[0]), TOPOLOGY, 1);
 
   @ParameterizedTest
   @ValueSource(ints = {6, 12, 24, 200})
@@ -44,11 +45,19 @@ class ReducerPlannerTest {
     Map<Integer, Integer> costsByReducer =
         IntStream.range(0, LAYOUT.getPartitionCount())
             .boxed()
-            .collect(Collectors.toMap(assignment.reducerIndexes()::get, LAYOUT::estimateCost, Integer::sum));
-    IntSummaryStatistics costs = IntStream.range(0, LAYOUT.getPartitionCount()).map(LAYOUT::estimateCost).summaryStatistics();
+            .collect(
+                Collectors.toMap(
+                    assignment.reducerIndexes()::get, LAYOUT::estimateCost, Integer::sum));
+    IntSummaryStatistics costs =
+        IntStream.range(0, LAYOUT.getPartitionCount())
+            .map(LAYOUT::estimateCost)
+            .summaryStatistics();
     double fairCost = (double) costs.getSum() / Math.min(32, memberCount - 1);
-    assertThat(costsByReducer).hasSizeLessThanOrEqualTo(32).doesNotContainKey(assignment.localizerIndex());
-    assertThat(Collections.max(costsByReducer.values())).isLessThanOrEqualTo(Math.max(costs.getMax(), (int) (1.2 * fairCost)));
+    assertThat(costsByReducer)
+        .hasSizeLessThanOrEqualTo(32)
+        .doesNotContainKey(assignment.localizerIndex());
+    assertThat(Collections.max(costsByReducer.values()))
+        .isLessThanOrEqualTo(Math.max(costs.getMax(), (int) (1.2 * fairCost)));
     assertThat(assignment.listParticipants())
         .containsAll(costsByReducer.keySet().stream().map(assignment.nodes()::get).toList());
   }
@@ -63,7 +72,9 @@ class ReducerPlannerTest {
                 .filter(partition -> LAYOUT.getPartitionRegion(partition) < REGION_COUNT)
                 .filter(
                     partition ->
-                        !assignment.zones().get(assignment.reducerIndexes().get(partition))
+                        !assignment
+                            .zones()
+                            .get(assignment.reducerIndexes().get(partition))
                             .equals(assignment.zones().get(LAYOUT.getPartitionRegion(partition)))))
         .as("partitions in another zone")
         .hasSizeLessThanOrEqualTo(LAYOUT.getPartitionCount() / 20);
@@ -81,7 +92,12 @@ class ReducerPlannerTest {
     assertThat(
             IntStream.range(0, LAYOUT.getPartitionCount())
                 .filter(partition -> before.reducerIndexes().get(partition) != failedId)
-                .filter(partition -> !before.reducerIndexes().get(partition).equals(after.reducerIndexes().get(partition))))
+                .filter(
+                    partition ->
+                        !before
+                            .reducerIndexes()
+                            .get(partition)
+                            .equals(after.reducerIndexes().get(partition))))
         .hasSizeLessThanOrEqualTo(LAYOUT.getPartitionCount() / 10);
   }
 
@@ -113,7 +129,8 @@ class ReducerPlannerTest {
             .toList(),
         members,
         /* isRestarting= */ false);
-    return Assignment.decode(planner.planAttempt(2, first, members, Set.of(), 0).assignment().encode());
+    return Assignment.decode(
+        planner.planAttempt(2, first, members, Set.of(), 0).assignment().encode());
   }
 
   private static List<LiveMember> createMembers(int count) {
@@ -129,13 +146,32 @@ class ReducerPlannerTest {
       String region = "region" + pod / PODS_PER_REGION;
       String rack = "rack" + pod;
       builder
-          .addDevice(new Device(rack, "tor", region, IpAddress.ofIpv4(0x0b00_0000 + pod), EcmpHash.MURMUR3, pod, SamplingMode.FLOW, 1))
-          .addDevice(new Device("spine" + pod, "spine", region, null, EcmpHash.MURMUR3, pod, SamplingMode.NONE, 0))
+          .addDevice(
+              new Device(
+                  rack,
+                  "tor",
+                  region,
+                  IpAddress.ofIpv4(0x0b00_0000 + pod),
+                  EcmpHash.MURMUR3,
+                  pod,
+                  SamplingMode.FLOW,
+                  1))
+          .addDevice(
+              new Device(
+                  "spine" + pod,
+                  "spine",
+                  region,
+                  null,
+                  EcmpHash.MURMUR3,
+                  pod,
+                  SamplingMode.NONE,
+                  0))
           .addLink(new Link("uplink" + pod, rack, 100, "spine" + pod, 1, 100));
       for (int host = 1; host <= HOSTS_PER_POD; host++) {
         String name = rack + "-host" + host;
         builder
-            .addDevice(Device.ofHost(name, region, IpAddress.ofIpv4(0x0a00_0000 + (pod << 8) + host)))
+            .addDevice(
+                Device.ofHost(name, region, IpAddress.ofIpv4(0x0a00_0000 + (pod << 8) + host)))
             .addLink(new Link(name, name, 1, rack, host, 25));
       }
     }
