@@ -54,6 +54,14 @@ public final class PrefixAssignments<G> {
     }
   }
 
+  /** Leaves the prefixes of {@code group} without an assignment. */
+  public void removeGroup(G group) {
+    PrefixSet removed = getSets().remove(group);
+    if (removed != null) {
+      allPrefixes = allPrefixes.subtract(removed);
+    }
+  }
+
   /** Returns the sets, none of which is empty. The map must not be modified. */
   public Map<G, PrefixSet> getSets() {
     flushIds();

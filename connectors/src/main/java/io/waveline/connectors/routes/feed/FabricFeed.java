@@ -4,6 +4,7 @@ import io.waveline.common.IpAddress;
 import io.waveline.common.Metrics;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.routes.PrefixIndex;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
@@ -37,6 +38,7 @@ public final class FabricFeed {
   private final RateLimitedLog losses = new RateLimitedLog(FabricFeed.class);
   private long watermarkMs = Long.MIN_VALUE;
   private long updateCount;
+  private PrefixIndex prefixIndex = new PrefixIndex();
 
   public FabricFeed(FeedSettings settings, RouteSource source) {
     this(settings, source, UNKNOWN_FABRIC_DELAY_MS);
@@ -65,7 +67,7 @@ public final class FabricFeed {
         previous.remove(device.name());
         feed.setPorts(ports, nowMs);
       } else {
-        feed = new SwitchFeed(device.name(), address, ports, settings::coversPrefix, this::logLoss);
+        feed = new SwitchFeed(device.name(), address, ports, this::createTable, this::logLoss);
         added.add(feed);
       }
       switches.put(device.name(), feed);
@@ -88,6 +90,7 @@ public final class FabricFeed {
       throw new IllegalStateException(
           "the clock has stepped back by at least %d ms".formatted(watermarkMs - confirmedMs));
     }
+    prefixIndex = prefixIndex.isFull() ? new PrefixIndex() : prefixIndex;
     long unknownCount = switches.size() - countSwitches(SwitchState.KNOWN);
     long nextMs = confirmedMs - unknownFabricDelayMs * unknownCount / Math.max(1, switches.size());
     source.checkSwitches(Math.max(watermarkMs, confirmedMs));
@@ -147,7 +150,7 @@ public final class FabricFeed {
     metrics.addGauge(
         "waveline_route_connector_routes",
         "Routes of the known switches.",
-        tables.stream().mapToLong(ForwardingTable::getRouteCount).sum());
+        tables.stream().mapToLong(ForwardingTable::countRoutes).sum());
     metrics.addGauge(
         "waveline_route_connector_unresolved_routes",
         "Routes of the known switches that do not resolve to links of the inventory.",
@@ -162,10 +165,14 @@ public final class FabricFeed {
         losses.getWarningCount());
   }
 
+  private ForwardingTable createTable() {
+    return new ForwardingTable(settings::coversPrefix, () -> prefixIndex);
+  }
+
   private void addUpdate(RouteUpdate update, RouteColumns columns) {
     columns.add(update);
     if (update.kind() == Kind.ROUTE) {
-      updateCount++;
+      updateCount += update.prefixes().size();
     } else if (update.kind() == Kind.SNAPSHOT && settings.isOrderVerified()) {
       columns.add(
           RouteUpdate.createMark(Kind.ORDER_VERIFIED, update.timeMs(), update.deviceName()));

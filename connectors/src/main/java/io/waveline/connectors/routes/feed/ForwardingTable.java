@@ -1,233 +1,222 @@
 package io.waveline.connectors.routes.feed;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.math.LongMath;
 import io.waveline.fabric.Prefix;
+import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.routes.NextHops;
-import io.waveline.fabric.routes.RouteUpdate;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import io.waveline.fabric.routes.PrefixIndex;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routes of one switch in the form that netlink and OpenConfig share: a prefix names a group,
- * whose members name next hops. The three may arrive in any order. A route that does not resolve to
- * links of the inventory is unknown.
+ * The routes of one switch in the form that netlink, OpenConfig and SONiC share: a prefix names a
+ * group, whose members name next hops. The three may arrive in any order. A route that does not
+ * resolve to links of the inventory is unknown. Each group has its prefixes as one shared set, so a
+ * change of the group is one update.
  */
 public final class ForwardingTable {
-  private static final NextHops UNRESOLVED = NextHops.WITHDRAWN.toUnknown();
-
-  /** Differs from every resolved route, since none has so many members. */
-  private static final NextHops OUTDATED = new NextHops(new int[RouteUpdate.MAX_NEXT_HOPS + 1]);
+  private static final Target ABSENT = new Target(0L, List.of(new Member(0, 1)), false);
+  private static final Target UNRESOLVED = new Target(null, List.of(), false);
 
   /** {@code weight} is positive. */
   public record Member(long nextHopId, long weight) {}
 
-  private static final class Group {
-    /** Its id, or its members if a route lists them itself. */
-    final Object key;
-
-    List<Member> members = List.of();
-    NextHops resolved = UNRESOLVED;
-    int routeCount;
-
-    Group(Object key) {
-      this.key = key;
-    }
+  /** A property of a prefix that a source may state apart from its route. */
+  public enum Flag {
+    /** The prefix has an entry, which is unknown unless it has a route too. */
+    LISTED,
+    /** The prefix's route is unknown, whatever its group. */
+    UNTRACEABLE
   }
 
+  /**
+   * What a route names: a group, or else its own members.
+   *
+   * @param isUnordered whether the source may have changed the order of the members. Such a route
+   *     is unknown if the inventory states the switch's hash, which would select a wrong member
+   */
+  private record Target(@Nullable Long groupId, List<Member> members, boolean isUnordered) {}
+
+  private record Routes(PrefixSet prefixes, List<Member> members, NextHops nextHops) {}
+
   private final Predicate<Prefix> isSelected;
-  private final Map<Long, Egress> nextHops = new HashMap<>();
-  private final Map<Object, Group> groups = new HashMap<>();
-  private final Map<Prefix, Group> routes = new Object2ObjectOpenHashMap<>(0);
-  private final Set<Prefix> unorderedRoutes = new HashSet<>();
-  private Set<Group> changedGroups = new HashSet<>();
+  private final NextHopGroups groups = new NextHopGroups();
+  private final PrefixColumn<Target> targets;
+  private final PrefixColumn<Boolean> listedPrefixes;
+  private final PrefixColumn<Boolean> untraceablePrefixes;
+
+  /** The table at the latest drain. */
+  private Map<Target, Routes> drainedRoutes = Map.of();
+
+  private boolean hasChanges;
   private boolean hasChangedNextHops;
 
-  /** What each route resolved to before its first change that has not been drained. */
-  private Map<Prefix, NextHops> previousRoutes = new LinkedHashMap<>();
-
-  ForwardingTable(Predicate<Prefix> isSelected) {
+  ForwardingTable(Predicate<Prefix> isSelected, Supplier<PrefixIndex> indexes) {
     this.isSelected = isSelected;
+    targets = new PrefixColumn<>(indexes, ABSENT);
+    listedPrefixes = new PrefixColumn<>(indexes, false);
+    untraceablePrefixes = new PrefixColumn<>(indexes, false);
   }
 
   public void putNextHop(long id, Egress egress) {
-    hasChangedNextHops |= !egress.equals(nextHops.put(id, egress));
+    hasChangedNextHops |= groups.putNextHop(id, egress);
   }
 
   public void removeNextHop(long id) {
-    hasChangedNextHops |= nextHops.remove(id) != null;
+    hasChangedNextHops |= groups.removeNextHop(id);
   }
 
   /** An empty list removes the group. */
   public void putGroup(long id, List<Member> members) {
-    removeIfUnused(defineGroup(id, members));
+    hasChanges |= groups.putGroup(id, members);
   }
 
   public void putRoute(Prefix prefix, long groupId) {
-    if (isSelected.test(prefix)) {
-      assignGroup(prefix, groups.computeIfAbsent(groupId, Group::new));
-    }
+    putRoute(prefix, groupId, /* isUnordered= */ false);
+  }
+
+  /** With {@code isUnordered}, the source may have changed the order of the members. */
+  public void putRoute(Prefix prefix, long groupId, boolean isUnordered) {
+    putTarget(prefix, new Target(groupId, List.of(), isUnordered));
   }
 
   /** Without members the route is unknown, and hides those of shorter prefixes. */
   public void putRoute(Prefix prefix, List<Member> members) {
-    if (isSelected.test(prefix)) {
-      assignGroup(prefix, defineGroup(members, members));
-    }
+    putRoute(prefix, members, /* isUnordered= */ false);
   }
 
+  public void putRoute(Prefix prefix, List<Member> members, boolean isUnordered) {
+    putTarget(prefix, new Target(null, members, isUnordered));
+  }
+
+  /** Leaves the prefix's flags. */
   public void removeRoute(Prefix prefix) {
-    releaseGroup(prefix, routes.remove(prefix));
-    unorderedRoutes.remove(prefix);
-  }
-
-  /**
-   * States whether the source may have changed the order of a route's members. Such a route is
-   * unknown if the inventory states the switch's hash, which would select a wrong member.
-   */
-  public void setUnordered(Prefix prefix, boolean isUnordered) {
-    if (routes.containsKey(prefix)
-        && (isUnordered ? unorderedRoutes.add(prefix) : unorderedRoutes.remove(prefix))) {
-      previousRoutes.put(prefix, OUTDATED);
+    if (isSelected.test(prefix)) {
+      targets.removeValue(prefix);
+      hasChanges = true;
     }
   }
 
-  int getRouteCount() {
-    return routes.size();
+  public void setFlag(Prefix prefix, Flag flag, boolean isSet) {
+    if (isSelected.test(prefix)) {
+      PrefixColumn<Boolean> column = flag == Flag.LISTED ? listedPrefixes : untraceablePrefixes;
+      if (isSet) {
+        column.putValue(prefix, true);
+      } else {
+        column.removeValue(prefix);
+      }
+      hasChanges = true;
+    }
+  }
+
+  /** Removes all routes and flags of one address family. */
+  public void removeFamily(boolean isIpv4) {
+    List.of(targets, listedPrefixes, untraceablePrefixes)
+        .forEach(column -> column.removeFamily(isIpv4));
+    hasChanges = true;
+  }
+
+  /** Like {@link #countUnknownRoutes}, as of the latest drain. */
+  long countRoutes() {
+    return drainedRoutes.values().stream().mapToLong(routes -> routes.prefixes().size()).sum();
   }
 
   long countUnknownRoutes() {
-    return groups.values().stream()
-        .mapToLong(group -> group.resolved.isUnknown() ? group.routeCount : 0)
+    return drainedRoutes.values().stream()
+        .mapToLong(routes -> routes.nextHops().isUnknown() ? routes.prefixes().size() : 0)
         .sum();
   }
 
   void invalidateGroups() {
-    unorderedRoutes.stream()
-        .filter(prefix -> requireNonNull(routes.get(prefix)).members.size() > 1)
-        .forEach(prefix -> previousRoutes.put(prefix, OUTDATED));
     hasChangedNextHops = true;
   }
 
-  /** Passes each route that resolves to other next hops than at the previous call. */
-  void drainChanges(SwitchPorts ports, BiConsumer<Prefix, NextHops> output) {
-    resolveGroups(ports);
-    previousRoutes.forEach(
-        (prefix, previous) -> {
-          Group group = routes.get(prefix);
-          NextHops current = group == null ? NextHops.WITHDRAWN : group.resolved;
-          if (!current.equals(previous)) {
-            output.accept(prefix, checkOrder(prefix, current, ports));
-          }
-        });
-    discardChanges();
+  /** Passes the routes that resolve to other next hops than at the previous drain. */
+  void drainChanges(SwitchPorts ports, BiConsumer<PrefixSet, NextHops> output) {
+    if (!hasChanges && !hasChangedNextHops) {
+      return;
+    }
+    Map<Target, Routes> previous = drainedRoutes;
+    resolveRoutes(ports);
+    Map<NextHops, PrefixSet> removed = collectDifferences(previous, drainedRoutes);
+    PrefixSet withdrawn = removed.values().stream().reduce(PrefixSet.EMPTY, PrefixSet::unite);
+    for (Map.Entry<NextHops, PrefixSet> added :
+        collectDifferences(drainedRoutes, previous).entrySet()) {
+      withdrawn = withdrawn.subtract(added.getValue());
+      PrefixSet changed =
+          added.getValue().subtract(removed.getOrDefault(added.getKey(), PrefixSet.EMPTY));
+      if (!changed.isEmpty()) {
+        output.accept(changed, added.getKey());
+      }
+    }
+    if (!withdrawn.isEmpty()) {
+      output.accept(withdrawn, NextHops.WITHDRAWN);
+    }
   }
 
   /** Passes every route, which makes the changes so far obsolete. */
-  void drainRoutes(SwitchPorts ports, BiConsumer<Prefix, NextHops> output) {
-    resolveGroups(ports);
-    routes.forEach(
-        (prefix, group) -> output.accept(prefix, checkOrder(prefix, group.resolved, ports)));
-    discardChanges();
+  void drainRoutes(SwitchPorts ports, BiConsumer<PrefixSet, NextHops> output) {
+    resolveRoutes(ports);
+    collectDifferences(drainedRoutes, Map.of())
+        .forEach((nextHops, prefixes) -> output.accept(prefixes, nextHops));
   }
 
-  void discardChanges() {
-    previousRoutes = new LinkedHashMap<>();
-  }
-
-  private NextHops checkOrder(Prefix prefix, NextHops resolved, SwitchPorts ports) {
-    return resolved.ifindexes.length > 1
-            && unorderedRoutes.contains(prefix)
-            && ports.hasStatedHash()
-        ? resolved.toUnknown()
-        : resolved;
-  }
-
-  private Group defineGroup(Object key, List<Member> members) {
-    Group group = groups.computeIfAbsent(key, Group::new);
-    if (!group.members.equals(members)) {
-      group.members = members;
-      changedGroups.add(group);
-    }
-    return group;
-  }
-
-  private void assignGroup(Prefix prefix, Group group) {
-    group.routeCount++;
-    releaseGroup(prefix, routes.put(prefix, group));
-  }
-
-  private void releaseGroup(Prefix prefix, @Nullable Group group) {
-    previousRoutes.putIfAbsent(prefix, group == null ? NextHops.WITHDRAWN : group.resolved);
-    if (group != null) {
-      group.routeCount--;
-      removeIfUnused(group);
+  private void putTarget(Prefix prefix, Target target) {
+    if (isSelected.test(prefix)) {
+      targets.putValue(prefix, target);
+      hasChanges = true;
     }
   }
 
-  private void removeIfUnused(Group group) {
-    if (group.routeCount == 0 && (group.members.isEmpty() || group.key instanceof List)) {
-      groups.remove(group.key);
-      changedGroups.remove(group);
-    }
+  /** Returns the routes that {@code other} does not have for the same target, by next hops. */
+  private static Map<NextHops, PrefixSet> collectDifferences(
+      Map<Target, Routes> table, Map<Target, Routes> other) {
+    Map<NextHops, PrefixSet> differences = new LinkedHashMap<>();
+    table.forEach(
+        (target, routes) -> {
+          Routes counterpart = other.get(target);
+          PrefixSet prefixes =
+              counterpart != null && counterpart.nextHops().equals(routes.nextHops())
+                  ? routes.prefixes().subtract(counterpart.prefixes())
+                  : routes.prefixes();
+          if (!prefixes.isEmpty()) {
+            differences.merge(routes.nextHops(), prefixes, PrefixSet::unite);
+          }
+        });
+    return differences;
   }
 
-  private void resolveGroups(SwitchPorts ports) {
-    Map<Group, NextHops> previousGroups = new HashMap<>();
-    for (Group group : hasChangedNextHops ? groups.values() : changedGroups) {
-      NextHops resolved = resolveMembers(group.members, ports);
-      if (group.routeCount > 0 && !resolved.equals(group.resolved)) {
-        previousGroups.put(group, group.resolved);
-      }
-      group.resolved = resolved;
-    }
+  private void resolveRoutes(SwitchPorts ports) {
+    PrefixSet untraceable = untraceablePrefixes.getPrefixes();
+    Map<Target, PrefixSet> sets = new HashMap<>(targets.getSets());
+    sets.replaceAll((_, prefixes) -> prefixes.subtract(untraceable));
+    sets.merge(
+        UNRESOLVED,
+        listedPrefixes.getPrefixes().subtract(targets.getPrefixes()).unite(untraceable),
+        PrefixSet::unite);
+    sets.values().removeIf(PrefixSet::isEmpty);
+    Map<Target, Routes> resolved = HashMap.newHashMap(sets.size());
+    sets.forEach((target, prefixes) -> resolved.put(target, resolveTarget(target, prefixes, ports)));
+    drainedRoutes = resolved;
+    hasChanges = false;
     hasChangedNextHops = false;
-    changedGroups = new HashSet<>();
-    if (!previousGroups.isEmpty()) {
-      routes.forEach(
-          (prefix, group) ->
-              previousRoutes.computeIfAbsent(prefix, _ -> previousGroups.get(group)));
-    }
   }
 
-  private NextHops resolveMembers(List<Member> members, SwitchPorts ports) {
-    int[] repeatCounts = computeRepeatCounts(members);
-    IntArrayList ifindexes = new IntArrayList();
-    boolean isComplete = members.size() <= RouteUpdate.MAX_NEXT_HOPS;
-    for (int index = 0; index < members.size(); index++) {
-      OptionalInt ifindex =
-          ports.findIfindex(
-              nextHops.getOrDefault(members.get(index).nextHopId(), Egress.UNTRACEABLE));
-      isComplete &= ifindex.isPresent();
-      for (int count = 0; ifindex.isPresent() && count < repeatCounts[index]; count++) {
-        ifindexes.add(ifindex.getAsInt());
-      }
+  private Routes resolveTarget(Target target, PrefixSet prefixes, SwitchPorts ports) {
+    Long groupId = target.groupId();
+    List<Member> members = groupId == null ? target.members() : groups.getMembers(groupId);
+    Routes previous = drainedRoutes.get(target);
+    if (previous != null && !hasChangedNextHops && previous.members().equals(members)) {
+      return new Routes(prefixes, members, previous.nextHops());
     }
-    // A member on a cable that the inventory lacks keeps its position, and so do the others.
-    return isComplete && ifindexes.intStream().anyMatch(ports::isLink)
-        ? new NextHops(ifindexes.toIntArray())
-        : new NextHops(ifindexes.intStream().filter(ports::isLink).toArray()).toUnknown();
-  }
-
-  /** Returns the weights in lowest terms, or rounded if their sum exceeds the limit of a route. */
-  private static int[] computeRepeatCounts(List<Member> members) {
-    long commonDivisor = members.stream().mapToLong(Member::weight).reduce(0, LongMath::gcd);
-    double totalWeight = members.stream().mapToDouble(Member::weight).sum();
-    double unit =
-        totalWeight / commonDivisor <= RouteUpdate.MAX_NEXT_HOPS
-            ? commonDivisor
-            : totalWeight / Math.max(1, RouteUpdate.MAX_NEXT_HOPS - members.size());
-    return members.stream().mapToInt(member -> (int) Math.max(1, member.weight() / unit)).toArray();
+    NextHops nextHops = groups.resolveMembers(members, ports);
+    boolean hasWrongOrder =
+        target.isUnordered() && nextHops.ifindexes.length > 1 && ports.hasStatedHash();
+    return new Routes(prefixes, members, hasWrongOrder ? nextHops.toUnknown() : nextHops);
   }
 }

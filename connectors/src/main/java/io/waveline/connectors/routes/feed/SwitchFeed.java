@@ -1,7 +1,7 @@
 package io.waveline.connectors.routes.feed;
 
 import io.waveline.common.IpAddress;
-import io.waveline.fabric.Prefix;
+import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.fabric.routes.RouteUpdate.Kind;
@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +20,14 @@ public final class SwitchFeed {
   /** With this many pending updates beyond twice the table, a snapshot replaces them. */
   private static final int MAX_EXCESS_UPDATE_COUNT = 1_000;
 
+  /** A larger table counts as one of this size, because it takes little memory itself. */
+  private static final int MAX_COUNTED_ROUTE_COUNT = 10_000;
+
+  private static final long NO_TIME = Long.MIN_VALUE;
+
   private final String name;
   private final @Nullable IpAddress address;
-  private final Predicate<Prefix> isSelected;
+  private final Supplier<ForwardingTable> tableFactory;
   private final Consumer<String> onLoss;
   private Deque<RouteUpdate> pendingUpdates = new ArrayDeque<>(0);
   private SwitchPorts ports;
@@ -31,21 +36,25 @@ public final class SwitchFeed {
   private boolean needsUnknownMark = true;
   private boolean isPublishedAsKnown;
   private long latestTimeMs = Long.MIN_VALUE;
-  private int maxRouteCount;
+  private long maxRouteCount;
+
+  /** See {@link #prepareChanges}. */
+  private long preparedTimeMs = NO_TIME;
+
   private @Nullable String lossReason;
 
   SwitchFeed(
       String name,
       @Nullable IpAddress address,
       SwitchPorts ports,
-      Predicate<Prefix> isSelected,
+      Supplier<ForwardingTable> tableFactory,
       Consumer<String> onLoss) {
     this.name = name;
     this.address = address;
     this.ports = ports;
-    this.isSelected = isSelected;
+    this.tableFactory = tableFactory;
     this.onLoss = onLoss;
-    table = new ForwardingTable(isSelected);
+    table = tableFactory.get();
   }
 
   public String getName() {
@@ -63,7 +72,7 @@ public final class SwitchFeed {
   /** Returns the empty table of a new connection. */
   public ForwardingTable openTable() {
     markUnknown(SwitchState.SYNCHRONIZING);
-    table = new ForwardingTable(isSelected);
+    table = tableFactory.get();
     return table;
   }
 
@@ -75,7 +84,8 @@ public final class SwitchFeed {
       latestTimeMs = Math.max(latestTimeMs, timeMs);
       pendingUpdates.add(RouteUpdate.createMark(Kind.SNAPSHOT, latestTimeMs, name));
       table.drainRoutes(ports, this::addRoute);
-      maxRouteCount = table.getRouteCount();
+      maxRouteCount = table.countRoutes();
+      preparedTimeMs = NO_TIME;
     }
   }
 
@@ -91,24 +101,35 @@ public final class SwitchFeed {
   }
 
   /**
+   * Dates the changes that follow at {@code timeMs}, in place of {@link #commitChanges}. Those of one
+   * millisecond then become one step, however many messages they take.
+   */
+  public void prepareChanges(long timeMs) {
+    if (preparedTimeMs != timeMs) {
+      commitPreparedChanges();
+    }
+    preparedTimeMs = timeMs;
+  }
+
+  /**
    * Sends the table's changes since the previous call, as one step at {@code timeMs}. Returns
    * whether a known route has changed.
    */
   public boolean commitChanges(long timeMs) {
+    preparedTimeMs = NO_TIME;
     if (state != SwitchState.KNOWN) {
-      table.discardChanges();
       return false;
     }
     int previousCount = pendingUpdates.size();
     table.drainChanges(
         ports,
-        (prefix, nextHops) -> {
+        (prefixes, nextHops) -> {
           latestTimeMs = Math.max(latestTimeMs, timeMs);
-          addRoute(prefix, nextHops);
+          addRoute(prefixes, nextHops);
         });
     boolean hasChanged = pendingUpdates.size() > previousCount;
-    maxRouteCount = Math.max(maxRouteCount, table.getRouteCount());
-    if (pendingUpdates.size() > 2L * maxRouteCount + MAX_EXCESS_UPDATE_COUNT) {
+    maxRouteCount = hasChanged ? Math.max(maxRouteCount, table.countRoutes()) : maxRouteCount;
+    if (pendingUpdates.size() > 2 * Math.min(maxRouteCount, MAX_COUNTED_ROUTE_COUNT) + MAX_EXCESS_UPDATE_COUNT) {
       markUnknown(SwitchState.SYNCHRONIZING);
       markKnown(timeMs);
     }
@@ -125,6 +146,7 @@ public final class SwitchFeed {
   }
 
   void setPorts(SwitchPorts newPorts, long timeMs) {
+    commitPreparedChanges();
     ports = newPorts;
     table.invalidateGroups();
     commitChanges(timeMs);
@@ -138,6 +160,7 @@ public final class SwitchFeed {
 
   /** Passes the updates up to {@code watermarkMs}, dated no earlier than {@code fromMs}. */
   void drainUpdates(long fromMs, long watermarkMs, Consumer<RouteUpdate> output) {
+    commitPreparedChanges();
     if (needsUnknownMark) {
       needsUnknownMark = false;
       isPublishedAsKnown = false;
@@ -155,7 +178,14 @@ public final class SwitchFeed {
     }
   }
 
-  private void addRoute(Prefix prefix, NextHops nextHops) {
-    pendingUpdates.add(new RouteUpdate(latestTimeMs, name, prefix, nextHops.ifindexes));
+  private void commitPreparedChanges() {
+    if (preparedTimeMs != NO_TIME) {
+      commitChanges(preparedTimeMs);
+    }
+  }
+
+  private void addRoute(PrefixSet prefixes, NextHops nextHops) {
+    pendingUpdates.add(
+        new RouteUpdate(latestTimeMs, name, prefixes, nextHops.ifindexes, latestTimeMs));
   }
 }

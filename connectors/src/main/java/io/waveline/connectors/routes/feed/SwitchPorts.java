@@ -1,6 +1,7 @@
 package io.waveline.connectors.routes.feed;
 
 import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Link;
 import io.waveline.fabric.Topology;
 import java.util.OptionalInt;
 
@@ -12,7 +13,11 @@ record SwitchPorts(Topology topology, int device) {
     for (int port = 0; !egress.name().isEmpty() && port < topology.getPortCount(device); port++) {
       int link = topology.getEgressLink(device, port);
       if (topology.getSourceInterface(link).equals(egress.name())) {
-        int ifindex = topology.getSourceIfindex(link);
+        // A bundle of one cable may be in the inventory as that cable.
+        int ifindex =
+            egress.isBundle() && topology.getSourceBundleIfindex(link) != Link.NO_BUNDLE
+                ? topology.getSourceBundleIfindex(link)
+                : topology.getSourceIfindex(link);
         return reported == null || reported == ifindex
             ? OptionalInt.of(ifindex)
             : OptionalInt.empty();

@@ -114,8 +114,8 @@ final class FpmConnection extends ByteToMessageDecoder {
                 .formatted(nowMs - loop.getPolledMs()));
       }
     }
+    feed.prepareChanges(nowMs);
     decoder.readMessages(messages, nowMs);
-    feed.commitChanges(nowMs);
     if (decoder.hasReadRoute() && ++frameCount > MAX_SETTLED_FRAME_COUNT) {
       frameCount = 0;
       settlingSinceMs = nowMs;

@@ -123,6 +123,7 @@ final class NetlinkDecoder {
     hasReadRoute = true;
     Prefix prefix = Prefix.containing(address, route.getUnsignedByte(1));
     ByteBuf groupId = attributes.get(RTA_NH_ID);
+    // Zebra sorts the next hops of a route that another program has installed.
     boolean isKernelRoute = route.getUnsignedByte(5) == RTPROT_KERNEL;
     if (isDeletion) {
       table.removeRoute(prefix);
@@ -132,12 +133,10 @@ final class NetlinkDecoder {
     } else if (groupId != null) {
       long id = groupId.readUnsignedIntLE();
       kernelNextHops.recordUse(id);
-      table.putRoute(prefix, id);
+      table.putRoute(prefix, id, isKernelRoute);
     } else {
-      table.putRoute(prefix, readInlineMembers(attributes));
+      table.putRoute(prefix, readInlineMembers(attributes), isKernelRoute);
     }
-    // Zebra sorts the next hops of a route that another program has installed.
-    table.setUnordered(prefix, isKernelRoute);
   }
 
   /** Returns whether the route has no gateway, and so carries no traffic to another switch. */

@@ -1,26 +1,22 @@
 package io.waveline.connectors.routes.gnmi;
 
-import io.waveline.common.IpAddress;
 import io.waveline.connectors.routes.feed.Egress;
 import io.waveline.connectors.routes.feed.ForwardingTable;
 import io.waveline.connectors.routes.feed.ForwardingTable.Member;
-import io.waveline.fabric.Prefix;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Mirrors the OpenConfig state of one network instance, and keeps a table equal to it. */
-final class AftTree {
-  /** An entry exists while it has this leaf, even without a group. Its value is not kept. */
-  private static final List<String> PREFIX = List.of("state", "prefix");
+final class AftTree implements RouteMirror {
+  static final Gnmi.Path AFT_PATH =
+      GnmiPaths.parsePath("/network-instances/network-instance/afts");
+  static final Gnmi.Path SYNC_FLAG_PATH =
+      GnmiPaths.parsePath("/network-instances/network-instance/afts/state-synced/state/ipv4-unicast");
 
-  private static final List<String> GROUP_ID = List.of("state", "next-hop-group");
-  private static final List<String> GROUP_INSTANCE =
-      List.of("state", "next-hop-group-network-instance");
   private static final List<String> MEMBERS = List.of("next-hops", "next-hop");
   private static final List<String> BACKUP_ACTIVE = List.of("state", "backup-active");
   private static final List<String> CONDITIONS = List.of("conditional");
@@ -32,8 +28,8 @@ final class AftTree {
 
   private final ForwardingTable table;
   private final String networkInstance;
-  private final KeyedList<Optional<Prefix>> ipv4Routes;
-  private final KeyedList<Optional<Prefix>> ipv6Routes;
+  private final Gnmi.@Nullable Path configuredHeartbeatPath;
+  private final boolean samplesSyncFlag;
   private final KeyedList<Long> groups;
   private final KeyedList<Long> nextHops;
   private final KeyedList<String> interfaces;
@@ -41,18 +37,18 @@ final class AftTree {
   /** The leaves of the container {@code state-synced}, as entries with one unnamed leaf. */
   private final KeyedList<String> syncFlags;
 
-  private final List<KeyedList<?>> lists;
+  private final List<YangList> lists;
 
-  AftTree(ForwardingTable table, String networkInstance) {
+  /** With {@code samplesSyncFlag}, the subscription samples {@link #SYNC_FLAG_PATH}. */
+  AftTree(ForwardingTable table, GnmiConfig config, boolean samplesSyncFlag) {
     this.table = table;
-    this.networkInstance = networkInstance;
-    Predicate<List<String>> isRouteLeaf = Set.of(PREFIX, GROUP_ID, GROUP_INSTANCE)::contains;
-    ipv4Routes =
-        new KeyedList<>(
-            createPath("ipv4-unicast", "ipv4-entry"), AftTree::parsePrefix, isRouteLeaf);
-    ipv6Routes =
-        new KeyedList<>(
-            createPath("ipv6-unicast", "ipv6-entry"), AftTree::parsePrefix, isRouteLeaf);
+    configuredHeartbeatPath = config.hasHeartbeat() ? config.getHeartbeatPath() : null;
+    this.samplesSyncFlag = samplesSyncFlag;
+    networkInstance = config.getNetworkInstance();
+    AftRoutes ipv4Routes =
+        new AftRoutes(createPath("ipv4-unicast", "ipv4-entry"), true, networkInstance, table);
+    AftRoutes ipv6Routes =
+        new AftRoutes(createPath("ipv6-unicast", "ipv6-entry"), false, networkInstance, table);
     groups =
         new KeyedList<>(
             createPath("next-hop-groups", "next-hop-group"),
@@ -68,19 +64,44 @@ final class AftTree {
     lists = List.of(ipv4Routes, ipv6Routes, groups, nextHops, interfaces, syncFlags);
   }
 
+  /**
+   * A switch may have a queue for each part of its tree. If a leaf of the AFT is sampled, only the
+   * AFT's own notifications therefore show that no route change is waiting.
+   */
+  @Override
+  public Progress applyNotification(Gnmi.Notification notification) {
+    NotificationReader.applyNotification(notification, this);
+    if (configuredHeartbeatPath == null) {
+      return Progress.TIMESTAMP;
+    }
+    Gnmi.Path heartbeatPath =
+        samplesSyncFlag && syncFlags.findLeaf("ipv4-unicast", List.of()) != null
+            ? SYNC_FLAG_PATH
+            : configuredHeartbeatPath;
+    if (NotificationReader.updatesPath(notification, heartbeatPath)) {
+      return Progress.HEARTBEAT;
+    }
+    return NotificationReader.overlapsPath(heartbeatPath.getElemList(), AFT_PATH)
+            && !NotificationReader.updatesPath(notification, AFT_PATH)
+        ? Progress.NONE
+        : Progress.TIMESTAMP;
+  }
+
+  /** A switch may state that its AFT lags behind its forwarding table. */
+  @Override
+  public Optional<String> checkTable() {
+    return "false".equals(syncFlags.findLeaf("ipv4-unicast", List.of()))
+            || "false".equals(syncFlags.findLeaf("ipv6-unicast", List.of()))
+        ? Optional.of("a leaf of afts/state-synced is false")
+        : Optional.empty();
+  }
+
   void putLeaf(List<String> path, String value) {
-    String keptValue = !path.isEmpty() && path.getLast().equals(PREFIX.getLast()) ? "" : value;
-    lists.forEach(list -> list.putLeaf(path, keptValue));
+    lists.forEach(list -> list.putLeaf(path, value));
   }
 
   void deleteSubtree(List<String> path) {
     lists.forEach(list -> list.deleteSubtree(path));
-  }
-
-  /** Returns false while the switch states that its AFT lags behind its forwarding table. */
-  boolean isSynchronized() {
-    return !"false".equals(syncFlags.findLeaf("ipv4-unicast", List.of()))
-        && !"false".equals(syncFlags.findLeaf("ipv6-unicast", List.of()));
   }
 
   void flushChanges() {
@@ -92,21 +113,6 @@ final class AftTree {
     groups.drainChanges(
         (id, leaves) -> table.putGroup(id, readMembers(leaves)),
         id -> table.putGroup(id, List.of()));
-    for (KeyedList<Optional<Prefix>> routes : List.of(ipv4Routes, ipv6Routes)) {
-      routes.drainChanges(
-          (key, leaves) -> key.ifPresent(prefix -> putRoute(prefix, leaves)),
-          key -> key.ifPresent(table::removeRoute));
-    }
-  }
-
-  private void putRoute(Prefix prefix, Map<List<String>, String> leaves) {
-    String groupId = leaves.get(GROUP_ID);
-    String groupInstance = leaves.getOrDefault(GROUP_INSTANCE, "");
-    if (groupId != null && (groupInstance.isEmpty() || groupInstance.equals(networkInstance))) {
-      table.putRoute(prefix, Long.parseUnsignedLong(groupId));
-    } else {
-      table.putRoute(prefix, List.of());
-    }
   }
 
   private Egress readEgress(Map<List<String>, String> leaves) {
@@ -139,15 +145,6 @@ final class AftTree {
         .map(member -> new Member(member.getKey(), isWeighted ? member.getValue() : 1))
         .filter(member -> member.weight() > 0)
         .toList();
-  }
-
-  /** Returns nothing for IPv4-mapped addresses, which would replace the IPv4 routes. */
-  private static Optional<Prefix> parsePrefix(String text) {
-    boolean isMapped =
-        text.contains(":")
-            && text.contains("/")
-            && IpAddress.parse(text.substring(0, text.indexOf('/'))).isIpv4();
-    return isMapped ? Optional.empty() : Optional.of(Prefix.parse(text));
   }
 
   private List<String> createPath(String container, String list) {

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.waveline.common.IpAddress;
 import io.waveline.runtime.Endpoint;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * are relative to that file.
  */
 public record GnmiConfig(
+    @Nullable Schema schema,
     @Nullable String endpoint,
     @Nullable String target,
     @Nullable String username,
@@ -32,6 +36,12 @@ public record GnmiConfig(
 
   /** A subscription ends after twice this time without a response. */
   private static final int MAX_HEARTBEAT_INTERVAL_S = 30;
+
+  /** Where a switch has its routes. */
+  public enum Schema {
+    OPENCONFIG,
+    SONIC
+  }
 
   public enum ValueEncoding {
     PROTO,
@@ -53,10 +63,16 @@ public record GnmiConfig(
     if (endpoint != null) {
       var _ = Endpoint.parse(expandName(endpoint, "switch").replace(ADDRESS_VARIABLE, "switch"));
     }
-    if (heartbeatPath != null && !heartbeatPath.matches("(/[\\w:.-]+)*")) {
+    if (heartbeatPath != null && !GnmiPaths.isValidPath(heartbeatPath)) {
       throw new IllegalArgumentException(
-          "heartbeat_path is '%s'; expected a path without keys, such as /system/state/hostname"
+          "heartbeat_path is '%s'; expected a path such as /system/state/hostname"
               .formatted(heartbeatPath));
+    }
+    if (schema == Schema.SONIC
+        && Stream.of(target, origin, encoding, heartbeatPath, readIfindexes)
+            .anyMatch(Objects::nonNull)) {
+      throw new IllegalArgumentException(
+          "schema sonic excludes target, origin, encoding, heartbeat_path and read_ifindexes");
     }
     if (heartbeatIntervalS != null
         && (heartbeatIntervalS < 1 || heartbeatIntervalS > MAX_HEARTBEAT_INTERVAL_S)) {
@@ -92,8 +108,13 @@ public record GnmiConfig(
     return !"".equals(heartbeatPath);
   }
 
-  String getHeartbeatPath() {
-    return requireNonNullElse(heartbeatPath, "/system/state/hostname");
+  Gnmi.Path getHeartbeatPath() {
+    return GnmiPaths.parsePath(requireNonNullElse(heartbeatPath, "/system/state/hostname"));
+  }
+
+  /** Returns whether a subscription should ask for samples of {@link AftTree#SYNC_FLAG_PATH}. */
+  boolean samplesSyncFlag() {
+    return schema != Schema.SONIC && heartbeatPath == null;
   }
 
   /** Returns by how much the heartbeat's interval exceeds its default for {@code timeoutS}. */
@@ -109,40 +130,67 @@ public record GnmiConfig(
     return Math.max(1, timeoutS / 3);
   }
 
-  Gnmi.SubscribeRequest createRequest(String switchName, int timeoutS) {
-    Gnmi.SubscriptionList.Builder list =
-        Gnmi.SubscriptionList.newBuilder()
-            .setEncoding(
-                Gnmi.Encoding.valueOf(requireNonNullElse(encoding, ValueEncoding.PROTO).name()));
-    if (target != null) {
-      list.getPrefixBuilder().setTarget(expandName(target, switchName));
-    }
-    addSubscription(list, "/network-instances/network-instance/afts")
-        .setMode(Gnmi.SubscriptionMode.ON_CHANGE)
-        .getPathBuilder()
-        .getElemBuilder(1)
-        .putKey("name", getNetworkInstance());
-    if (!Boolean.FALSE.equals(readIfindexes)) {
-      addSubscription(list, "/interfaces/interface/state/ifindex")
-          .getPathBuilder()
-          .getElemBuilder(1)
-          .putKey("name", "*");
-    }
-    if (hasHeartbeat()) {
-      addSubscription(list, getHeartbeatPath())
-          .setMode(Gnmi.SubscriptionMode.SAMPLE)
-          .setSampleInterval(TimeUnit.SECONDS.toNanos(getHeartbeatIntervalS(timeoutS)));
+  Gnmi.SubscribeRequest createRequest(String switchName, int timeoutS, boolean samplesSyncFlag) {
+    Gnmi.SubscriptionList.Builder list = createList(switchName);
+    if (schema == Schema.SONIC) {
+      for (String table :
+          List.of(SonicMirror.ROUTE_TABLE, SonicMirror.GROUP_TABLE, SonicMirror.LAG_MEMBER_TABLE)) {
+        addSubscription(list, SonicTable.createPath(table))
+            .setMode(Gnmi.SubscriptionMode.ON_CHANGE);
+      }
+      addSample(list, SonicMirror.HEARTBEAT_PATH, timeoutS);
+    } else {
+      addSubscription(list, addInstanceKey(AftTree.AFT_PATH))
+          .setMode(Gnmi.SubscriptionMode.ON_CHANGE);
+      if (!Boolean.FALSE.equals(readIfindexes)) {
+        addSubscription(list, GnmiPaths.parsePath("/interfaces/interface[name=*]/state/ifindex"));
+      }
+      if (samplesSyncFlag) {
+        addSample(list, addInstanceKey(AftTree.SYNC_FLAG_PATH), timeoutS);
+      }
+      if (hasHeartbeat()) {
+        addSample(list, getHeartbeatPath(), timeoutS);
+      }
     }
     return Gnmi.SubscribeRequest.newBuilder().setSubscribe(list).build();
   }
 
-  private Gnmi.Subscription.Builder addSubscription(
-      Gnmi.SubscriptionList.Builder list, String path) {
-    Gnmi.Path.Builder builder = Gnmi.Path.newBuilder().setOrigin(requireNonNullElse(origin, ""));
-    for (String name : path.substring(1).split("/", -1)) {
-      builder.addElemBuilder().setName(name);
+  /** Returns a request for the changes of {@code path} alone. */
+  Gnmi.SubscribeRequest createPathRequest(String switchName, Gnmi.Path path) {
+    Gnmi.SubscriptionList.Builder list = createList(switchName);
+    addSubscription(list, path).setMode(Gnmi.SubscriptionMode.ON_CHANGE);
+    return Gnmi.SubscribeRequest.newBuilder().setSubscribe(list).build();
+  }
+
+  private Gnmi.SubscriptionList.Builder createList(String switchName) {
+    Gnmi.SubscriptionList.Builder list = Gnmi.SubscriptionList.newBuilder();
+    if (schema == Schema.SONIC) {
+      list.getPrefixBuilder().setTarget(SonicMirror.TARGET);
+      return list.setEncoding(Gnmi.Encoding.JSON_IETF);
     }
-    return list.addSubscriptionBuilder().setPath(builder);
+    if (target != null) {
+      list.getPrefixBuilder().setTarget(expandName(target, switchName));
+    }
+    return list.setEncoding(
+        Gnmi.Encoding.valueOf(requireNonNullElse(encoding, ValueEncoding.PROTO).name()));
+  }
+
+  private Gnmi.Path addInstanceKey(Gnmi.Path aftPath) {
+    Gnmi.Path.Builder path = aftPath.toBuilder();
+    path.getElemBuilder(1).putKey("name", getNetworkInstance());
+    return path.build();
+  }
+
+  private void addSample(Gnmi.SubscriptionList.Builder list, Gnmi.Path path, int timeoutS) {
+    addSubscription(list, path)
+        .setMode(Gnmi.SubscriptionMode.SAMPLE)
+        .setSampleInterval(TimeUnit.SECONDS.toNanos(getHeartbeatIntervalS(timeoutS)));
+  }
+
+  private Gnmi.Subscription.Builder addSubscription(
+      Gnmi.SubscriptionList.Builder list, Gnmi.Path path) {
+    return list.addSubscriptionBuilder()
+        .setPath(path.toBuilder().setOrigin(requireNonNullElse(origin, "")));
   }
 
   private static String expandName(@Nullable String template, String switchName) {

@@ -13,8 +13,10 @@ import io.waveline.runtime.Endpoint;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,10 @@ final class GnmiSubscription {
   private static final String INTERRUPTION_REASON =
       "its stream was interrupted, so deletions may be missing";
 
+  /** The statuses with which switches refuse a path that they lack. */
+  private static final Set<Status.Code> REFUSAL_CODES =
+      Set.of(Status.Code.UNIMPLEMENTED, Status.Code.INVALID_ARGUMENT, Status.Code.NOT_FOUND);
+
   private final SwitchFeed feed;
   private final GnmiConfig config;
   private final GnmiChannels channels;
@@ -42,6 +48,7 @@ final class GnmiSubscription {
   private @Nullable ActiveCall activeCall;
   private long retryDelayMs = MIN_RETRY_DELAY_MS;
   private boolean isClosed;
+  private boolean samplesSyncFlag;
 
   GnmiSubscription(
       SwitchFeed feed,
@@ -56,6 +63,7 @@ final class GnmiSubscription {
     this.loop = loop;
     this.endpoint = endpoint;
     this.starts = starts;
+    samplesSyncFlag = config.samplesSyncFlag();
   }
 
   void queueCall() {
@@ -73,9 +81,9 @@ final class GnmiSubscription {
     cancelCall();
   }
 
-  private void startCall(Runnable releasePermit) {
+  private void startCall(StartQueue.Permit permit) {
     if (isClosed) {
-      releasePermit.run();
+      permit.release();
       return;
     }
     Metadata headers;
@@ -84,14 +92,14 @@ final class GnmiSubscription {
       headers = channels.createHeaders();
       channel = channels.acquireChannel(endpoint, config.formatServerName(feed.getName()));
     } catch (IOException | InvalidInputException | IllegalArgumentException failure) {
-      releasePermit.run();
+      permit.release();
       retryCall("invalid password_file, endpoint or server_name: " + failure.getMessage());
       return;
     }
     var call = channel.getChannel().newCall(GnmiMethods.SUBSCRIBE, CallOptions.DEFAULT);
-    activeCall = new ActiveCall(call, channel, releasePermit);
-    call.start(activeCall, headers);
-    call.sendMessage(config.createRequest(feed.getName(), loop.getTimeoutS()));
+    activeCall = new ActiveCall(call, channel, headers, permit);
+    call.start(activeCall, copyHeaders(headers));
+    call.sendMessage(config.createRequest(feed.getName(), loop.getTimeoutS(), samplesSyncFlag));
     call.request(1);
   }
 
@@ -100,8 +108,11 @@ final class GnmiSubscription {
     activeCall = null;
     if (cancelled != null) {
       cancelled.call.cancel("the subscription has ended", null);
+      if (cancelled.mirror != null) {
+        cancelled.mirror.close();
+      }
       cancelled.channel.releaseChannel();
-      cancelled.releasePermit.run();
+      cancelled.permit.release();
     }
   }
 
@@ -113,15 +124,23 @@ final class GnmiSubscription {
     retryDelayMs = Math.min(MAX_RETRY_DELAY_MS, 2 * retryDelayMs);
   }
 
+  /** A call takes over the headers that it is given. */
+  private static Metadata copyHeaders(Metadata headers) {
+    Metadata copy = new Metadata();
+    copy.merge(headers);
+    return copy;
+  }
+
   private final class ActiveCall extends ClientCall.Listener<Gnmi.SubscribeResponse> {
     final ClientCall<Gnmi.SubscribeRequest, Gnmi.SubscribeResponse> call;
     final GnmiChannels.SharedChannel channel;
-    final Runnable releasePermit;
+    final StartQueue.Permit permit;
+    private final Metadata headers;
     private final long startMs = System.currentTimeMillis();
     private final long slackMs = config.getHeartbeatSlackMs(loop.getTimeoutS());
 
     /** Null until the first response. */
-    private @Nullable AftTree tree;
+    private @Nullable RouteMirror mirror;
 
     private boolean hasSyncResponse;
     private long receivedMs = startMs;
@@ -132,10 +151,12 @@ final class GnmiSubscription {
     ActiveCall(
         ClientCall<Gnmi.SubscribeRequest, Gnmi.SubscribeResponse> call,
         GnmiChannels.SharedChannel channel,
-        Runnable releasePermit) {
+        Metadata headers,
+        StartQueue.Permit permit) {
       this.call = call;
       this.channel = channel;
-      this.releasePermit = releasePermit;
+      this.headers = headers;
+      this.permit = permit;
     }
 
     @Override
@@ -151,25 +172,30 @@ final class GnmiSubscription {
         return;
       }
       receivedMs = System.currentTimeMillis();
-      if (tree == null) {
-        tree = new AftTree(feed.openTable(), config.getNetworkInstance());
+      if (mirror == null) {
+        mirror =
+            config.schema() == GnmiConfig.Schema.SONIC
+                ? new SonicMirror(feed.openTable(), config.getNetworkInstance(), this::openPathCall)
+                : new AftTree(feed.openTable(), config, samplesSyncFlag);
       }
       if (response.getSyncResponse()) {
         hasSyncResponse = true;
-        releasePermit.run();
+        permit.release();
       }
       call.request(1);
       if (response.hasError()) {
+        recordStatus(Status.fromCodeValue(response.getError().getCode()));
         retryCall(
             "error " + response.getError().getCode() + ": " + response.getError().getMessage());
       } else if (response.hasUpdate()) {
-        applyNotification(response.getUpdate(), tree);
+        applyNotification(response.getUpdate(), mirror);
       }
     }
 
     @Override
     public void onClose(Status status, Metadata trailers) {
       if (equals(activeCall)) {
+        recordStatus(status);
         Throwable cause = status.getCause();
         retryCall(
             Stream.of(
@@ -186,18 +212,37 @@ final class GnmiSubscription {
       if ((config.hasHeartbeat() || !hasSyncResponse)
           && loop.getPolledMs() - receivedMs > MAX_IDLE_MS) {
         retryCall("no response for " + MAX_IDLE_MS + " ms");
-      } else if (tree != null && hasSyncResponse) {
-        updateState(tree, watermarkMs);
+      } else if (mirror != null && hasSyncResponse) {
+        updateState(mirror.checkTable(), watermarkMs);
       }
     }
 
-    private void updateState(AftTree aft, long watermarkMs) {
+    /** The refused path may have been the flag's or another, so attempts alternate. */
+    private void recordStatus(Status status) {
+      if (!hasSyncResponse && REFUSAL_CODES.contains(status.getCode())) {
+        samplesSyncFlag = !samplesSyncFlag && config.samplesSyncFlag();
+      }
+    }
+
+    private Runnable openPathCall(
+        Gnmi.Path path, Consumer<Gnmi.Notification> onNotification, Runnable onEnd) {
+      PathCall pathCall =
+          new PathCall(
+              channel.getChannel().newCall(GnmiMethods.SUBSCRIBE, CallOptions.DEFAULT),
+              () -> feed.prepareChanges(System.currentTimeMillis()),
+              onNotification,
+              onEnd);
+      pathCall.start(copyHeaders(headers), config.createPathRequest(feed.getName(), path));
+      return pathCall::cancel;
+    }
+
+    private void updateState(Optional<String> problem, long watermarkMs) {
       if (config.hasHeartbeat() && latestTimestampMs < watermarkMs - slackMs) {
         reportLossOnce(
             SwitchState.SILENT,
-            "its latest notification is older than timeout_s; check its clock, and that it samples heartbeat_path with the time of sending");
-      } else if (!aft.isSynchronized()) {
-        reportLossOnce(SwitchState.SYNCHRONIZING, "a leaf of afts/state-synced is false");
+            "its latest notification is older than timeout_s; check its clock, and that it samples heartbeat_path, or by default afts/state-synced if it has that, with the time of sending");
+      } else if (problem.isPresent()) {
+        reportLossOnce(SwitchState.SYNCHRONIZING, problem.get());
       } else {
         feed.markKnown(receivedMs);
         hasBeenKnown = true;
@@ -212,16 +257,26 @@ final class GnmiSubscription {
       }
     }
 
-    private void applyNotification(Gnmi.Notification notification, AftTree aft) {
+    private void applyNotification(Gnmi.Notification notification, RouteMirror target) {
+      long timeMs =
+          Math.min(receivedMs, TimeUnit.NANOSECONDS.toMillis(notification.getTimestamp()));
+      feed.prepareChanges(timeMs);
+      RouteMirror.Progress progress;
       try {
-        NotificationReader.applyNotification(notification, aft);
+        progress = target.applyNotification(notification);
       } catch (IllegalArgumentException | JacksonException failure) {
         retryCall("invalid notification: " + failure.getMessage());
         return;
       }
-      long timeMs =
-          Math.min(receivedMs, TimeUnit.NANOSECONDS.toMillis(notification.getTimestamp()));
-      long aliveMs = recordHeartbeat(notification) ? receivedMs : timeMs;
+      if (progress == RouteMirror.Progress.TIMESTAMP) {
+        permit.recordProgress();
+      }
+      long aliveMs =
+          switch (progress) {
+            case NONE -> latestTimestampMs;
+            case TIMESTAMP -> timeMs;
+            case HEARTBEAT -> recordHeartbeat(notification) ? receivedMs : timeMs;
+          };
       boolean hasGap =
           config.hasHeartbeat()
               && hasBeenKnown
@@ -229,8 +284,8 @@ final class GnmiSubscription {
       latestTimestampMs = Math.max(latestTimestampMs, aliveMs);
       if (hasGap) {
         retryCall(INTERRUPTION_REASON);
-      } else if (feed.commitChanges(timeMs) && timeMs <= loop.getConfirmedMs()) {
-        // Each path may have a queue of its own, so the heartbeat does not show this backlog.
+      } else if (timeMs <= loop.getConfirmedMs() && feed.commitChanges(timeMs)) {
+        // Each path may have a queue of its own, so a heartbeat may not show this backlog.
         retryCall(
             "a route change arrived %d ms after its timestamp, which exceeds timeout_s"
                 .formatted(receivedMs - timeMs));
@@ -238,13 +293,11 @@ final class GnmiSubscription {
     }
 
     /**
-     * Returns whether the notification is a heartbeat whose timestamp is that of its value's last
+     * Returns whether the heartbeat's timestamp is that of its value's last
      * change. Only a switch proves by that to be alive: a gateway may be sampling its cache.
      */
     private boolean recordHeartbeat(Gnmi.Notification notification) {
-      if (!config.hasHeartbeat()
-          || config.target() != null
-          || !NotificationReader.updatesPath(notification, config.getHeartbeatPath())) {
+      if (config.target() != null) {
         return false;
       }
       boolean isRepeated = notification.getTimestamp() == heartbeatTimestampNs;

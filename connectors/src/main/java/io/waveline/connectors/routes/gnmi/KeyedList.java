@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of one YANG list, each with those of its leaves that affect forwarding. */
-final class KeyedList<K> {
+final class KeyedList<K> implements YangList {
   private final List<String> listPath;
   private final Function<String, K> parseKey;
   private final Predicate<List<String>> isRelevant;
@@ -36,8 +36,9 @@ final class KeyedList<K> {
     return path.size() >= prefix.size() && path.subList(0, prefix.size()).equals(prefix);
   }
 
-  /** Ignores a path outside this list. Any leaf shows that its entry exists. */
-  void putLeaf(List<String> path, String value) {
+  /** Any leaf shows that its entry exists. */
+  @Override
+  public void putLeaf(List<String> path, String value) {
     if (path.size() <= listPath.size() || !startsWith(path, listPath)) {
       return;
     }
@@ -50,7 +51,8 @@ final class KeyedList<K> {
     }
   }
 
-  void deleteSubtree(List<String> path) {
+  @Override
+  public void deleteSubtree(List<String> path) {
     if (startsWith(listPath, path)) {
       markAllChanged();
       leavesByKey.clear();

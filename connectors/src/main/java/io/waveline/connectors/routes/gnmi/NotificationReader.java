@@ -40,21 +40,31 @@ final class NotificationReader {
     tree.flushChanges();
   }
 
-  /** Returns whether an update is at, above or below {@code keylessPath}, such as {@code /a/b}. */
-  static boolean updatesPath(Gnmi.Notification notification, String keylessPath) {
-    List<String> expected =
-        Stream.of(keylessPath.substring(1).split("/", -1))
-            .map(NotificationReader::stripModule)
-            .toList();
-    return notification.getUpdateList().stream()
-        .map(
-            update ->
-                Stream.of(notification.getPrefix(), update.getPath())
-                    .flatMap(path -> path.getElemList().stream())
-                    .limit(expected.size())
-                    .map(element -> stripModule(element.getName()))
-                    .toList())
-        .anyMatch(names -> KeyedList.startsWith(expected, names));
+  /** Returns whether an update is at, above or below {@code path}. */
+  static boolean updatesPath(Gnmi.Notification notification, Gnmi.Path path) {
+    for (Gnmi.Update update : notification.getUpdateList()) {
+      List<Gnmi.PathElem> elements = new ArrayList<>(notification.getPrefix().getElemList());
+      elements.addAll(update.getPath().getElemList());
+      if (overlapsPath(elements, path)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether one of the two begins with the other. A missing key matches any. */
+  static boolean overlapsPath(List<Gnmi.PathElem> elements, Gnmi.Path path) {
+    for (int index = 0; index < Math.min(elements.size(), path.getElemCount()); index++) {
+      Gnmi.PathElem left = elements.get(index);
+      Gnmi.PathElem right = path.getElem(index);
+      if (!stripModule(left.getName()).equals(stripModule(right.getName()))
+          || (left.getKeyCount() > 0
+              && right.getKeyCount() > 0
+              && !left.getKeyMap().equals(right.getKeyMap()))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static void applyValue(List<String> path, Gnmi.TypedValue value, AftTree tree) {

@@ -19,15 +19,46 @@ final class StartQueue {
   private static final long PERMIT_TIMEOUT_MS = 1_000;
 
   private final SourceLoop loop;
-  private final Deque<Consumer<Runnable>> waitingStarts = new ArrayDeque<>();
-  private final Set<Object> activePermits = new HashSet<>();
+  private final Deque<Consumer<Permit>> waitingStarts = new ArrayDeque<>();
+  private final Set<Permit> activePermits = new HashSet<>();
 
   StartQueue(SourceLoop loop) {
     this.loop = loop;
   }
 
-  /** {@code start} gets the task that releases its permit, which may run more than once. */
-  void addStart(Consumer<Runnable> start) {
+  /** The right of one subscription to be under way. */
+  final class Permit {
+    private boolean hasProgress;
+
+    /** Keeps the permit beyond its next timeout, since a large table takes longer. */
+    void recordProgress() {
+      hasProgress = true;
+    }
+
+    /** May be called more than once. */
+    void release() {
+      if (activePermits.remove(this)) {
+        grantPermit();
+      }
+    }
+
+    private void scheduleTimeout() {
+      hasProgress = false;
+      var _ =
+          loop.getEventLoop()
+              .schedule(this::checkProgress, PERMIT_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private void checkProgress() {
+      if (hasProgress && activePermits.contains(this)) {
+        scheduleTimeout();
+      } else {
+        release();
+      }
+    }
+  }
+
+  void addStart(Consumer<Permit> start) {
     waitingStarts.add(start);
     grantPermit();
   }
@@ -36,16 +67,10 @@ final class StartQueue {
     if (activePermits.size() == MAX_ACTIVE_COUNT || waitingStarts.isEmpty()) {
       return;
     }
-    Consumer<Runnable> start = waitingStarts.removeFirst();
-    Object permit = new Object();
+    Consumer<Permit> start = waitingStarts.removeFirst();
+    Permit permit = new Permit();
     activePermits.add(permit);
-    Runnable releasePermit =
-        () -> {
-          if (activePermits.remove(permit)) {
-            grantPermit();
-          }
-        };
-    var _ = loop.getEventLoop().schedule(releasePermit, PERMIT_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-    loop.getEventLoop().execute(() -> start.accept(releasePermit));
+    permit.scheduleTimeout();
+    loop.getEventLoop().execute(() -> start.accept(permit));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.connectors.routes.feed.ForwardingTable.Member;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -78,6 +79,25 @@ final class FabricFeedTest implements RouteSource {
       }
     }
     assertThat(knownCount).as("batches with known routes, of 2,000").isGreaterThan(1_000);
+  }
+
+  @Test
+  void changeOfAGroupIsOneUpdate() {
+    ForwardingTable table = sendRoute(new Egress("", 1));
+    table.putNextHop(2, new Egress("", 2));
+    table.putGroup(7, List.of(new Member(1, 1), new Member(2, 1)));
+    for (int rack = 0; rack < 25_000; rack++) {
+      leaf.prepareChanges(2_000);
+      table.putRoute(Prefix.parse("11.%d.%d.0/24".formatted(rack >> 8, rack & 0xff)), 7);
+    }
+    assertThat(feed.takeBatch(2_000).orElseThrow().getUpdateCount()).isEqualTo(1);
+
+    table.putGroup(7, List.of(new Member(2, 1)));
+    leaf.commitChanges(3_000);
+
+    RouteBatch batch = feed.takeBatch(3_000).orElseThrow();
+    assertThat(batch.countRoutes()).isEqualTo(25_000);
+    assertThat(batch.getUpdates()).extracting(RouteUpdate::nextHops).containsExactly(new int[] {2});
   }
 
   @Test

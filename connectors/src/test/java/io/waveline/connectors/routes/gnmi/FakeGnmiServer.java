@@ -34,6 +34,12 @@ final class FakeGnmiServer implements AutoCloseable {
     /** Unless it is 0, every heartbeat has this timestamp. */
     volatile long heartbeatTimeMs;
 
+    /** Unless it is empty, the AFT has the flag state-synced with this value, and samples it. */
+    volatile String syncFlag = "";
+
+    /** Whether the AFT's queue is stalled, while the other paths are not. */
+    volatile boolean delaysAft;
+
     private boolean isClosed;
 
     Subscriber(ServerCall<Gnmi.SubscribeRequest, Gnmi.SubscribeResponse> call) {
@@ -45,6 +51,10 @@ final class FakeGnmiServer implements AutoCloseable {
     @Override
     public void onMessage(Gnmi.SubscribeRequest message) {
       request = message.getSubscribe();
+      if (refusesSyncFlag && request.toString().contains("state-synced")) {
+        closeCall(Status.UNIMPLEMENTED);
+        return;
+      }
       var _ = timer.scheduleAtFixedRate(this::sendHeartbeat, 0, 20, TimeUnit.MILLISECONDS);
       subscribers.add(this);
     }
@@ -87,12 +97,16 @@ final class FakeGnmiServer implements AutoCloseable {
       } else if (sendsHeartbeats) {
         sendNotification(heartbeat);
       }
+      if (sendsHeartbeats && !delaysAft && !syncFlag.isEmpty()) {
+        sendNotification(createLeaves(AFT_PATH, "state-synced/state/ipv4-unicast " + syncFlag));
+      }
     }
   }
 
   private final BlockingQueue<Subscriber> subscribers = new LinkedBlockingQueue<>();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final Server server;
+  volatile boolean refusesSyncFlag;
 
   FakeGnmiServer(int port, ServerCredentials credentials) throws IOException {
     server =

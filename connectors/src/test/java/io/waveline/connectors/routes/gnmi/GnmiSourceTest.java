@@ -60,11 +60,12 @@ final class GnmiSourceTest {
     subscriber.sendNotification(createInitialLeaves());
     feed.waitForUnknown(SwitchState.SYNCHRONIZING);
 
+    subscriber.syncFlag = "false";
     subscriber.sendNotification(createLeaves(AFT_PATH, "state-synced/state/ipv4-unicast false"));
     subscriber.sendSyncResponse();
-    feed.waitForLoss("state-synced");
+    feed.waitForLoss("state-synced is false");
 
-    subscriber.sendNotification(createLeaves(AFT_PATH, "state-synced/state/ipv4-unicast true"));
+    subscriber.syncFlag = "true";
     feed.waitForRoutes(INITIAL_ROUTES);
     assertThat(subscriber.request.getSubscription(0).getPath()).isEqualTo(parsePath(AFT_PATH));
     assertThat(subscriber.request.getSubscription(0).getMode())
@@ -198,16 +199,54 @@ final class GnmiSourceTest {
     synchronizeRoutes(server.awaitSubscriber());
   }
 
+  @Test
+  void switchIsUnknownWhileOnlyItsRouteChangesAreDelayed() throws Exception {
+    Subscriber subscriber = startPlaintext();
+    subscriber.syncFlag = "true";
+    synchronizeRoutes(subscriber);
+
+    subscriber.delaysAft = true;
+
+    assertUnknownFromNowOn();
+  }
+
+  /** The leaf is sampled only here, while the fake's host name is always on time. */
+  @Test
+  void configuredLeafOfTheAftShowsItsBacklog() throws Exception {
+    String path = AFT_PATH + "/" + ROUTE + "/state/prefix";
+    startSource(
+        InsecureServerCredentials.create(), "plaintext: true\nheartbeat_path: /" + path, "secret");
+    Subscriber subscriber = server.awaitSubscriber();
+    subscriber.sendNotification(createInitialLeaves());
+    subscriber.sendSyncResponse();
+    feed.waitUntil(
+        () -> {
+          subscriber.sendNotification(createLeaves("", path + " 10.1.0.0/16"));
+          return feed.published.findRoutes().isPresent();
+        });
+
+    assertUnknownFromNowOn();
+    assertThat(subscriber.request.getSubscriptionList().getLast().getPath())
+        .isEqualTo(parsePath(path));
+  }
+
   /** Until the change arrives, the stream equals that of a switch without a change. */
   @Test
   @ExpectedFailure(bug = "gnmi-backlog", message = "routes while a change is delayed")
-  void switchIsUnknownWhileOnlyItsRouteChangesAreDelayed() throws Exception {
+  void switchWithoutASampledAftLeafIsUnknownWhileItsRouteChangesAreDelayed() throws Exception {
     synchronizeRoutes(startPlaintext());
-    long withdrawalMs = System.currentTimeMillis();
 
-    feed.waitUntil(() -> feed.published.getWatermarkMs() > withdrawalMs);
+    assertUnknownFromNowOn();
+  }
 
-    assertThat(feed.published.findRoutes()).as("routes while a change is delayed").isEmpty();
+  @Test
+  void switchThatRefusesTheSyncFlagIsReadWithoutIt() throws Exception {
+    Subscriber subscriber = startPlaintext();
+    server.refusesSyncFlag = true;
+
+    subscriber.closeCall(Status.UNAVAILABLE);
+
+    synchronizeRoutes(server.awaitSubscriber());
   }
 
   /** Compares every published table with the switch's, through lags and reconnections. */
@@ -338,6 +377,13 @@ final class GnmiSourceTest {
         GROUP + "/next-hops/next-hop[index=1]/state/weight 10",
         "next-hops/next-hop[index=1]/interface-ref/state/interface Ethernet1",
         "next-hops/next-hop[index=2]/interface-ref/state/interface Ethernet2");
+  }
+
+  /** One sample may be under way. */
+  private void assertUnknownFromNowOn() throws InterruptedException {
+    long changeMs = System.currentTimeMillis() + 100;
+    feed.waitUntil(() -> feed.published.getWatermarkMs() > changeMs);
+    assertThat(feed.published.findRoutes()).as("routes while a change is delayed").isEmpty();
   }
 
   private Subscriber synchronizeRoutes(Subscriber subscriber) throws InterruptedException {

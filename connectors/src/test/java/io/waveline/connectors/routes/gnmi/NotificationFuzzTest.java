@@ -2,6 +2,7 @@ package io.waveline.connectors.routes.gnmi;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.waveline.common.Json;
 import io.waveline.common.testing.FuzzInputs;
 import io.waveline.connectors.routes.feed.SingleSwitchSource;
 import java.io.IOException;
@@ -24,10 +25,10 @@ public final class NotificationFuzzTest {
 
   public static void fuzzerTestOneInput(byte[] input) {
     SingleSwitchSource source = new SingleSwitchSource();
-    AftTree tree = new AftTree(source.getTable(), "default");
+    AftTree tree = new AftTree(source.getTable(), Json.MAPPER.readValue("{}", GnmiConfig.class), true);
     NotificationReader.applyNotification(GnmiSourceTest.createInitialLeaves().build(), tree);
     try {
-      NotificationReader.applyNotification(Gnmi.Notification.parseFrom(input), tree);
+      tree.applyNotification(Gnmi.Notification.parseFrom(input));
     } catch (InvalidProtocolBufferException | IllegalArgumentException | JacksonException _) {
       return;
     }

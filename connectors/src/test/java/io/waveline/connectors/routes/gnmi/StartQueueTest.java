@@ -25,9 +25,9 @@ final class StartQueueTest {
             }
             for (int count = 0; count < 10_000; count++) {
               queue.addStart(
-                  releasePermit -> {
+                  permit -> {
                     startTimesNs.add(System.nanoTime());
-                    releasePermit.run();
+                    permit.release();
                   });
             }
           });
