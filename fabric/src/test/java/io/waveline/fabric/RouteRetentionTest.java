@@ -89,9 +89,24 @@ final class RouteRetentionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "discarded-requests", message = "trace after the repeat")
   void repeatOfADiscardedRequestRestoresNoReplacedRoute() {
     assertRepeatRestoresNoReplacedRoute(/* otherRequestCount= */ 99_999);
+  }
+
+  @Test
+  void repeatOfARequestOfThePreviousReleaseRestoresNoReplacedRoute() {
+    history = new LeafSpine(EcmpHash.MURMUR3).createHistory();
+    for (int ifindex : new int[] {11, 12}) {
+      RouteBatch batch = RouteBatch.of(List.of(createUpdate(2_000, RACK_PREFIX, ifindex)), 2_000);
+      history.apply(RouteBatch.decode(batch.encodeUnnumbered(/* tracksDiscardedRequests= */ false)));
+    }
+
+    commitRequest(2_000, createUpdate(2_000, RACK_PREFIX, 11));
+
+    commitBatch(3_000);
+    Tracer tracer = new Tracer(history.getView(topology, 3_000, 3_000));
+    assertThat(tracer.traceFlow(LeafSpine.createKey(1), 3_000, 3_000).status())
+        .isEqualTo(TraceStatus.AMBIGUOUS);
   }
 
   @Test
@@ -174,6 +189,7 @@ final class RouteRetentionTest {
       commitRequest(2_000 + index, createUpdate(2_000 + index, "10.9.0.0/16", 11));
     }
 
+    history = RoutingHistory.decode(history.encode());
     commitRequest(2_000, createUpdate(2_000, RACK_PREFIX, 11));
 
     commitBatch(200_000);
@@ -183,6 +199,14 @@ final class RouteRetentionTest {
         .extracting(TracedPath::status)
         .as("trace after the repeat")
         .isEqualTo(TraceStatus.AMBIGUOUS);
+
+    commitRequest(200_001, createUpdate(2_100, RACK_PREFIX, 12));
+    assertThat(
+            new Tracer(history.getView(topology, 200_001, 200_001))
+                .traceFlow(LeafSpine.createKey(1), 200_001, 200_001)
+                .status())
+        .as("trace after a late request that is newer than the discarded ones")
+        .isEqualTo(TraceStatus.EXACT);
   }
 
   private void commitRequest(long watermarkMs, RouteUpdate update) {

@@ -101,6 +101,9 @@ public final class RoutingHistory {
       history.recentRequests.restoreFrom(reader);
     }
     history.assignments.requiresTables = reader.getRemaining() > 0 && reader.readBoolean();
+    if (reader.getRemaining() > 0) {
+      history.recentRequests.restoreTimesFrom(reader);
+    }
     return history;
   }
 
@@ -132,6 +135,7 @@ public final class RoutingHistory {
         });
     recentRequests.writeTo(writer);
     writer.writeBoolean(assignments.requiresTables);
+    recentRequests.writeTimesTo(writer);
     return new HistorySnapshot(retainedFromMs, routes, stated.createCopy(), writer.toByteArray());
   }
 
@@ -149,7 +153,7 @@ public final class RoutingHistory {
   public void addUpdates(RouteBatch batch) {
     RouteColumns columns = batch.getColumns();
     maxHeapBytes += columns.estimateHeapBytes() + MAX_PREFIX_BYTES * columns.countPrefixes();
-    boolean mayBeRepeat = recentRequests.recordRequest(batch.getRequestDigest());
+    boolean mayBeRepeat = recentRequests.recordRequest(batch, getWatermarkMs());
     RouteBatch converted = releasedLog.convertBatch(batch);
     stated.addUpdates(
         mayBeRepeat

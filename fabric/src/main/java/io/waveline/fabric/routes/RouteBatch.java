@@ -146,9 +146,22 @@ public final class RouteBatch {
 
   /** Encodes the batch of an unnumbered request, with a digest that its repeats have too. */
   public byte[] encodeUnnumbered() {
+    return encodeUnnumbered(/* tracksDiscardedRequests= */ true);
+  }
+
+  /** See {@link #tracksDiscardedRequests}. */
+  public byte[] encodeUnnumbered(boolean tracksDiscardedRequests) {
     BinaryWriter writer = encodeContent();
     long digest = Hashing.xxh3_64().hashBytesToLong(writer.getBuffer(), 0, writer.size());
-    return writer.writeLong(digest | 1).toByteArray();
+    return writer.writeLong(tracksDiscardedRequests ? (digest | 2) & ~1 : digest | 1).toByteArray();
+  }
+
+  /**
+   * Returns whether this request may also repeat one whose digest has been discarded. Analysis
+   * version 16 lacks that rule, and its digests are odd.
+   */
+  public boolean tracksDiscardedRequests() {
+    return requestDigest != NO_REQUEST_DIGEST && (requestDigest & 1) == 0;
   }
 
   /** See {@link #encodeUnnumbered}. */

@@ -317,7 +317,7 @@ final class RouteLineParser {
     // Full tables repeat one device and one group for many lines, which are then checked once.
     if (validatedLine != null
         && name.equals(validatedLine.deviceName)
-        && nextHops.equals(validatedLine.nextHops)) {
+        && Objects.equals(nextHops, validatedLine.nextHops)) {
       return true;
     }
     boolean isWithdrawal = nextHops.ifindexes.length == 0;

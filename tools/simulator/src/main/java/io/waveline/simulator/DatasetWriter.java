@@ -99,6 +99,7 @@ public final class DatasetWriter {
     try (RouteFeedWriter writer =
         new RouteFeedWriter(
             new BufferedOutputStream(Files.newOutputStream(directory.resolve("routes.jsonl"))))) {
+      writer.usePrefixSets();
       List<RouteUpdate> updates = simulation.createRouteFeed();
       int next = 0;
       // The last window's tracing needs the routes for some seconds beyond its end.

@@ -49,6 +49,25 @@ class RoutingTest {
     assertThat(countMismatches(simulation)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void feedWithAPrefixForEachRackDescribesTheTruePaths(long seed) {
+    Simulation simulation =
+        Simulations.create(
+            seed,
+            FABRIC.replace("40}", "40, prefix_per_rack: true, switch_times: %b}".formatted(seed > 3))
+                + """
+                events:
+                  - {type: drain, repeat: 8, start_s: {uniform: [0, 50]}, duration_s: 15, target: {tier: {choice: [rack, spine, border, inter_region]}}}
+                  - {type: switch_drain, start_s: 20, duration_s: 10, target: {tier: {choice: [rack, spine]}}}
+                """);
+    ClosNetwork network = simulation.getNetwork();
+
+    assertThat(countMismatches(simulation)).isZero();
+    assertThat(new SimulatedRouteFeed(simulation).readThrough(simulation.getStartMs() - 5_000).countRoutes())
+        .isEqualTo((network.getSwitches().size() - 1L) * network.rackCount);
+  }
+
   @Test
   void feedMisleadsAfterWrongSeedOrMissedUpdate() {
     for (String type : List.of("wrong_seed", "missed_route_update")) {

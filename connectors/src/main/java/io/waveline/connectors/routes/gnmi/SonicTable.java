@@ -20,6 +20,8 @@ final class SonicTable {
   /** After another key has been sent, a watch stays open this long for what it has under way. */
   private static final long WATCH_LINGER_MS = 5_000;
 
+  private static final long RETRY_DELAY_MS = 30_000;
+
   /** A switch accepts 100 subscriptions by default. */
   private static final int MAX_WATCH_COUNT = 16;
 
@@ -45,6 +47,7 @@ final class SonicTable {
     @Nullable Runnable cancellation;
     long answeredMs = Long.MAX_VALUE;
     long supersededMs = Long.MAX_VALUE;
+    long retryMs;
 
     void cancelSubscription() {
       if (cancellation != null) {
@@ -107,7 +110,7 @@ final class SonicTable {
       }
       if (Math.max(watch.answeredMs, watch.supersededMs) <= nowMs - WATCH_LINGER_MS) {
         closeWatch(key);
-      } else if (watch.cancellation == null && openCount++ < MAX_WATCH_COUNT) {
+      } else if (watch.cancellation == null && watch.retryMs <= nowMs && openCount++ < MAX_WATCH_COUNT) {
         watch.cancellation =
             subscriber.subscribeToPath(
                 createPath(name, key),
@@ -143,6 +146,7 @@ final class SonicTable {
   private void failWatch(String key, Watch watch) {
     watch.cancelSubscription();
     watch.answeredMs = Long.MAX_VALUE;
+    watch.retryMs = System.currentTimeMillis() + RETRY_DELAY_MS;
     listener.markDoubtful(key);
   }
 

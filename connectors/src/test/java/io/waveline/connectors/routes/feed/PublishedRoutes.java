@@ -29,14 +29,10 @@ public final class PublishedRoutes {
 
   /** Port {@code EthernetN} of the leaf has the ifindex N plus {@code ifindexOffset}. */
   public static Topology createTopology(int ifindexOffset, String leafFeed) {
-    return createTopology(ifindexOffset, leafFeed, EcmpHash.CRC32);
-  }
-
-  public static Topology createTopology(int ifindexOffset, String leafFeed, EcmpHash leafHash) {
     TopologyBuilder builder = new TopologyBuilder();
     IpAddress address = IpAddress.parse("127.0.0.1");
     builder.addDevice(
-        new Device("leaf", "tor", leafFeed, address, leafHash, 0, SamplingMode.NONE, 0));
+        new Device("leaf", "tor", leafFeed, address, EcmpHash.CRC32, 0, SamplingMode.NONE, 0));
     builder.addDevice(
         new Device("spine", "spine", "other", null, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0));
     for (int port = 1; port <= PORT_COUNT; port++) {

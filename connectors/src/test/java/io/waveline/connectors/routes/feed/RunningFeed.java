@@ -2,6 +2,7 @@ package io.waveline.connectors.routes.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.fabric.Topology;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -19,10 +20,14 @@ public final class RunningFeed implements AutoCloseable {
   private final FabricFeed feed;
 
   public RunningFeed(SourceLoop loop, RouteSource source) {
+    this(loop, source, PublishedRoutes.createTopology(0, "own"));
+  }
+
+  public RunningFeed(SourceLoop loop, RouteSource source, Topology topology) {
     this.loop = loop;
     this.source = source;
     feed = new FabricFeed(PublishedRoutes.createSettings(), source, 0);
-    loop.runTask(() -> feed.setTopology(PublishedRoutes.createTopology(0, "own"), 0));
+    loop.runTask(() -> feed.setTopology(topology, 0));
   }
 
   public void waitUntil(BooleanSupplier condition) throws InterruptedException {

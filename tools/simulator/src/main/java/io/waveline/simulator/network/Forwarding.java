@@ -2,13 +2,15 @@ package io.waveline.simulator.network;
 
 import io.waveline.fabric.forwarding.Ecmp;
 import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.simulator.scenario.Scenario.RoutingSpec;
 import io.waveline.simulator.scenario.SeededRandom;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +22,13 @@ public final class Forwarding {
 
   private final ClosNetwork network;
   private final CableChoice cables;
-  private final List<RouteUpdate> reportedUpdates = new ArrayList<>();
+  private final List<ReportedEntry> reportedEntries = new ArrayList<>();
 
   /** For each switch, the entries that ever change, most specific first. */
   private final EntryHistory[][] histories;
+
+  /** The first and the end of each of those entries' racks, so that a search reads one array. */
+  private final int[][] rackBounds;
 
   /** A connection's samples are generated together, so one route for each direction suffices. */
   @SuppressWarnings("ThreadLocalUsage")
@@ -32,44 +37,56 @@ public final class Forwarding {
 
   private record EntryHistory(RackRange destination, LongArrayList timesUs, List<int[]> ports) {}
 
+  /** {@code appliedMs} is the time at which the switch applies the change of {@code timeMs}. */
+  private record ReportedEntry(long timeMs, long appliedMs, RoutePlanner.Entry entry) {}
+
   public Forwarding(
       ClosNetwork network, List<RouteChange> changes, double convergenceMs, long seed) {
     this.network = network;
     cables = new CableChoice(network, seed);
     histories = new EntryHistory[network.getSwitches().size()][0];
+    rackBounds = new int[histories.length][0];
     RoutePlanner planner = new RoutePlanner(network);
-    for (RouteChange change :
-        changes.stream().sorted(Comparator.comparingLong(RouteChange::timeMs)).toList()) {
+    List<RouteChange> sorted =
+        changes.stream().sorted(Comparator.comparingLong(RouteChange::timeMs)).toList();
+    for (int index = 0; index < sorted.size(); index++) {
+      RouteChange change = sorted.get(index);
       if (change instanceof RouteChange.MemberState state) {
         cables.addState(state);
+      }
+      // The links of a whole switch converge together.
+      if (change instanceof RouteChange.Drain drain
+          && index + 1 < sorted.size()
+          && sorted.get(index + 1) instanceof RouteChange.Drain next
+          && next.timeMs() == drain.timeMs()) {
+        planner.recordDrain(drain);
+        continue;
       }
       long changeSeed = SeededRandom.deriveSeed(seed, change.timeMs());
       for (RoutePlanner.Entry entry : planner.applyChange(change)) {
         double error = 2 * SeededRandom.deriveFraction(changeSeed, entry.device().index) - 1;
-        addVersion(entry, 1000 * change.timeMs() + Math.round(1000 * convergenceMs * error));
+        long appliedUs =
+            addVersion(entry, 1000 * change.timeMs() + Math.round(1000 * convergenceMs * error));
         if (!(change instanceof RouteChange.Reweight reweight) || reweight.isReported()) {
-          reportedUpdates.addAll(createUpdates(change.timeMs(), entry));
+          reportedEntries.add(new ReportedEntry(change.timeMs(), appliedUs / 1000, entry));
         }
       }
     }
   }
 
-  /** Returns the changes that the route feed reports, in time order. */
-  public List<RouteUpdate> getReportedUpdates() {
-    return Collections.unmodifiableList(reportedUpdates);
-  }
-
   /** Returns full tables dated {@code tableTimeMs} and then the reported changes, in time order. */
-  public List<RouteUpdate> createFeed(long tableTimeMs) {
+  public List<RouteUpdate> createFeed(long tableTimeMs, RoutingSpec routing) {
     RoutePlanner planner = new RoutePlanner(network);
-    List<RouteUpdate> feed = new ArrayList<>();
+    RouteReporter reporter = new RouteReporter(network, routing.prefixPerRack());
     for (Switch device : network.getSwitches()) {
-      planner
-          .createInitialEntries(device)
-          .forEach(entry -> feed.addAll(createUpdates(tableTimeMs, entry)));
+      reporter.addTable(tableTimeMs, planner.createInitialEntries(device));
     }
-    feed.addAll(reportedUpdates);
-    return feed;
+    ToLongFunction<ReportedEntry> reportTimeMs =
+        routing.switchTimes() ? ReportedEntry::appliedMs : ReportedEntry::timeMs;
+    reportedEntries.stream()
+        .sorted(Comparator.comparingLong(reportTimeMs))
+        .forEach(change -> reporter.addChange(reportTimeMs.applyAsLong(change), change.entry()));
+    return reporter.getUpdates();
   }
 
   /** Fills {@code route} with the links that its packets take at {@code timeUs}. */
@@ -120,11 +137,15 @@ public final class Forwarding {
   }
 
   private int @Nullable [] findChangedPorts(Switch device, int rack, long timeUs, Route route) {
-    for (EntryHistory history : histories[device.index]) {
-      boolean isDefault = history.destination.size() == network.rackCount;
-      if (isDefault ? device.racks.contains(rack) : !history.destination.contains(rack)) {
+    int[] bounds = rackBounds[device.index];
+    for (int index = 0; index < bounds.length; index += 2) {
+      boolean isDefault = bounds[index + 1] - bounds[index] == network.rackCount;
+      if (isDefault
+          ? device.racks.contains(rack)
+          : rack < bounds[index] || rack >= bounds[index + 1]) {
         continue;
       }
+      EntryHistory history = histories[device.index][index / 2];
       LongArrayList timesUs = history.timesUs;
       int position = Arrays.binarySearch(timesUs.elements(), 0, timesUs.size(), timeUs);
       int next = position >= 0 ? position + 1 : ~position;
@@ -142,12 +163,14 @@ public final class Forwarding {
     return null;
   }
 
-  private void addVersion(RoutePlanner.Entry entry, long timeUs) {
+  /** Returns the time at which the switch applies the entry. */
+  private long addVersion(RoutePlanner.Entry entry, long timeUs) {
     EntryHistory history = findOrAddHistory(entry.device().index, entry.destination());
     // A switch applies the changes of one entry in order, whatever their convergence errors.
     history.timesUs.add(
         history.timesUs.isEmpty() ? timeUs : Math.max(timeUs, history.timesUs.topLong() + 1));
     history.ports.add(entry.ports());
+    return history.timesUs.topLong();
   }
 
   private EntryHistory findOrAddHistory(int switchIndex, RackRange destination) {
@@ -162,18 +185,11 @@ public final class Forwarding {
     extended[existing.length] = added;
     Arrays.sort(extended, Comparator.comparingInt(history -> history.destination.size()));
     histories[switchIndex] = extended;
-    return added;
-  }
-
-  private List<RouteUpdate> createUpdates(long timeMs, RoutePlanner.Entry entry) {
-    int[] ifindexes =
-        Arrays.stream(entry.ports())
-            .map(entry.device()::getEgressLink)
-            .map(network::getLogicalIfindex)
+    rackBounds[switchIndex] =
+        Arrays.stream(extended)
+            .flatMapToInt(
+                history -> IntStream.of(history.destination.first(), history.destination.end()))
             .toArray();
-    return network
-        .listPrefixes(entry.destination())
-        .map(prefix -> new RouteUpdate(timeMs, entry.device().name, prefix, ifindexes))
-        .toList();
+    return added;
   }
 }

@@ -4,6 +4,7 @@ import io.waveline.simulator.scenario.Effect.Scope;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,12 @@ final class RoutePlanner {
   private final Map<Integer, int[]> uplinkWeights = new HashMap<>();
   private final Map<EntryKey, int[]> installed = new HashMap<>();
   private final Map<EntryKey, Boolean> reachability = new HashMap<>();
+
+  /** The ports of ordinary rack switches, by the switch that their first uplink leads to. */
+  private final Map<EntryKey, int[]> portsByUplinks = new HashMap<>();
+
+  /** The switches that have ever had a drained uplink. */
+  private final BitSet switchesWithDrains = new BitSet();
 
   /** An entry with its ports in member order; none withdraws it. */
   record Entry(Switch device, RackRange destination, int[] ports) {}
@@ -61,6 +68,14 @@ final class RoutePlanner {
     return entries;
   }
 
+  /** The next {@link #applyChange} of a drain returns the entries that this one changes too. */
+  void recordDrain(RouteChange.Drain drain) {
+    drainCounts.addTo(drain.link(), drain.isDrained() ? 1 : -1);
+    reachability.clear();
+    portsByUplinks.clear();
+    switchesWithDrains.set(network.getLowerSwitch(drain.link()).index);
+  }
+
   /** Applies {@code change} and returns the entries that differ as a result. */
   List<Entry> applyChange(RouteChange change) {
     Set<RackRange> destinations =
@@ -68,10 +83,7 @@ final class RoutePlanner {
     destinations.add(allRacks);
     List<Switch> devices = network.getSwitches();
     switch (change) {
-      case RouteChange.Drain drain -> {
-        drainCounts.addTo(drain.link(), drain.isDrained() ? 1 : -1);
-        reachability.clear();
-      }
+      case RouteChange.Drain drain -> recordDrain(drain);
       case RouteChange.MemberState _ -> {
         return List.of();
       }
@@ -128,8 +140,25 @@ final class RoutePlanner {
         : device.cablesPerRegion > 0 && destination.size() == network.racksPerRegion;
   }
 
-  /** Returns the usable ports; a destination that is cut off keeps the covering entry's ports. */
+  /** Most rack switches of a pod have the same ports for a destination. */
   private int[] selectPorts(Switch device, RackRange destination) {
+    if (!device.isRackSwitch()
+        || switchesWithDrains.get(device.index)
+        || uplinkWeights.containsKey(device.index)
+        || (destination.contains(device.racks) && !destination.equals(allRacks))) {
+      return computePorts(device, destination);
+    }
+    EntryKey key = new EntryKey(network.getSourceSwitch(device.getUplink(0) ^ 1), destination);
+    int[] ports = portsByUplinks.get(key);
+    if (ports == null) {
+      ports = computePorts(device, destination);
+      portsByUplinks.put(key, ports);
+    }
+    return ports;
+  }
+
+  /** Returns the usable ports; a destination that is cut off keeps the covering entry's ports. */
+  private int[] computePorts(Switch device, RackRange destination) {
     boolean isInitial = isInitialEntry(device, destination);
     if (!isInitial && destination.contains(device.racks)) {
       return selectPorts(device, allRacks);

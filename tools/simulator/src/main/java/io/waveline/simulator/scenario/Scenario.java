@@ -39,9 +39,18 @@ public record Scenario(
    *
    * @param drainOnAlarmS for how long an evaluation drains a link that the detector names; 0 for no
    *     drains
+   * @param prefixPerRack whether the feed has a route for each rack on every switch
+   * @param switchTimes whether the feed dates a change when each switch applies it
    */
-  public record RoutingSpec(double changesPerMinute, double convergenceMs, double drainOnAlarmS) {
+  public record RoutingSpec(
+      double changesPerMinute,
+      double convergenceMs,
+      double drainOnAlarmS,
+      Boolean prefixPerRack,
+      Boolean switchTimes) {
     public RoutingSpec {
+      prefixPerRack = Boolean.TRUE.equals(prefixPerRack);
+      switchTimes = Boolean.TRUE.equals(switchTimes);
       requireRange("changes_per_minute", changesPerMinute, 0, 10_000);
       requireRange("convergence_ms", convergenceMs, 0, 10_000);
       requireRange("drain_on_alarm_s", drainOnAlarmS, 0, 1e7);

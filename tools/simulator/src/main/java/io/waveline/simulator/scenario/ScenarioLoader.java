@@ -30,6 +30,7 @@ public final class ScenarioLoader {
           "small",
           "medium",
           "wavecrest",
+          "wavecrest-bgp",
           "random",
           "cloud",
           "redundant",
