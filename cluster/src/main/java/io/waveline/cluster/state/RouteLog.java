@@ -194,7 +194,7 @@ public final class RouteLog {
     return expiredFeeds.findEarliestWatermarkMs(RegionSet.ofFeed(regions)) != ExpiredFeeds.AWAITED;
   }
 
-  WriterStatus getWriterStatus(List<String> regions) {
+  public WriterStatus getWriterStatus(List<String> regions) {
     long committedMs =
         regions.stream()
             .mapToLong(region -> regionWatermarksMs.getOrDefault(region, watermarkMs))

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** A sender for some of the racks that records the outcome of each message. */
 final class TestSender implements SenderListener {
@@ -23,6 +24,10 @@ final class TestSender implements SenderListener {
   private final int endRack;
   private int pendingCount;
   Frame.Exporters exporters = Frame.Exporters.NONE;
+  Consumer<String> routeRefusalListener =
+      reason -> {
+        throw new AssertionError(reason);
+      };
 
   TestSender(Environment environment, List<Endpoint> seeds, int firstRack, int endRack) {
     this.sender = new Sender(environment.loop(), environment.network(), seeds, 64 << 20, this);
@@ -84,6 +89,6 @@ final class TestSender implements SenderListener {
 
   @Override
   public void onRoutesRefused(String reason) {
-    throw new AssertionError(reason);
+    routeRefusalListener.accept(reason);
   }
 }

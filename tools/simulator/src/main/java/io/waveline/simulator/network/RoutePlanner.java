@@ -1,6 +1,7 @@
 package io.waveline.simulator.network;
 
 import io.waveline.simulator.scenario.Effect.Scope;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,7 +38,13 @@ final class RoutePlanner {
   /** An entry with its ports in member order; none withdraws it. */
   record Entry(Switch device, RackRange destination, int[] ports) {}
 
-  private record EntryKey(int switchIndex, RackRange destination) {}
+  private record EntryKey(int switchIndex, RackRange destination) {
+    /** The default is a sum with small factors, which many keys would share. */
+    @Override
+    public int hashCode() {
+      return HashCommon.mix(HashCommon.mix(destination.hashCode()) + switchIndex);
+    }
+  }
 
   RoutePlanner(ClosNetwork network) {
     this.network = network;
