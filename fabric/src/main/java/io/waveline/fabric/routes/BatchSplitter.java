@@ -125,7 +125,18 @@ public final class BatchSplitter {
   private void addLaterDevice(String name, RouteColumns columns) {
     IntArrayList rows = new IntArrayList(rowsByDevice.getOrDefault(name, IntArrayList.of()));
     int firstRow = rows.getInt(0);
-    regionalRows.intStream().filter(row -> row > firstRow).forEach(rows::add);
+    int firstStatementRow =
+        rows.intStream()
+            .filter(row -> !batch.getUpdates().get(row).isResetMark())
+            .findFirst()
+            .orElse(firstRow);
+    RouteUpdate firstStatement = batch.getUpdates().get(firstStatementRow);
+    for (int row : regionalRows) {
+      if (row > firstStatementRow
+          || (row > firstRow && !endsSpan(firstStatement, batch.getUpdates().get(row)))) {
+        rows.add(row);
+      }
+    }
     rows.sort(null);
     for (int row : rows) {
       RouteUpdate update = batch.getUpdates().get(row);
@@ -141,5 +152,12 @@ public final class BatchSplitter {
         }
       }
     }
+  }
+
+  /** A device is unknown from its reset to such a snapshot, with or without {@code mark}. */
+  private static boolean endsSpan(RouteUpdate update, RouteUpdate mark) {
+    return update.kind() == Kind.SNAPSHOT
+        && update.timeMs() >= mark.timeMs()
+        && update.statedTimeMs() >= mark.statedTimeMs();
   }
 }

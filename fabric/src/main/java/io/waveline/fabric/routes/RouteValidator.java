@@ -116,10 +116,15 @@ public final class RouteValidator {
    */
   public List<String> listSwitches(String markName) {
     RegionScope scope = RegionScope.parse(markName);
-    return IntStream.range(0, topology.getSwitchCount())
+    String name = scope.deviceName();
+    IntStream devices =
+        name == null
+            ? IntStream.range(0, topology.getSwitchCount())
+            : IntStream.of(topology.findDevice(name))
+                .filter(device -> device != Topology.NONE && !topology.isHost(device));
+    return devices
         .filter(device -> topology.getDevice(device).routeFeed().equals(scope.region()))
         .mapToObj(topology::getDeviceName)
-        .filter(name -> scope.deviceName() == null || name.equals(scope.deviceName()))
         .toList();
   }
 
