@@ -98,7 +98,8 @@ final class RouteRetentionTest {
     history = new LeafSpine(EcmpHash.MURMUR3).createHistory();
     for (int ifindex : new int[] {11, 12}) {
       RouteBatch batch = RouteBatch.of(List.of(createUpdate(2_000, RACK_PREFIX, ifindex)), 2_000);
-      history.apply(RouteBatch.decode(batch.encodeUnnumbered(/* tracksDiscardedRequests= */ false)));
+      history.apply(
+          RouteBatch.decode(batch.encodeUnnumbered(/* tracksDiscardedRequests= */ false)));
     }
 
     commitRequest(2_000, createUpdate(2_000, RACK_PREFIX, 11));

@@ -308,7 +308,8 @@ final class RouteBatchDecoder {
       expanded = expanded.expandPrefixes(onAllocation);
     }
     RouteBatch batch = expanded.convertForLog(requiresVersion3);
-    byte[] encoded = submission.stamp() == null ? batch.encodeUnnumbered(supportsPrefixSets) : batch.encode();
+    byte[] encoded =
+        submission.stamp() == null ? batch.encodeUnnumbered(supportsPrefixSets) : batch.encode();
     if (encoded.length > RouteAdmission.MAX_BATCH_BYTES) {
       throw new InvalidInputException(
           "the route batch has %d bytes; the limit is %d"

@@ -79,7 +79,9 @@ final class LargeTablePropertyTest {
       runSeconds(6);
     }
 
-    assertThat(compareKnownRoutes()).as("switches that are known at the end").hasSameSizeAs(SWITCHES);
+    assertThat(compareKnownRoutes())
+        .as("switches that are known at the end")
+        .hasSameSizeAs(SWITCHES);
     assertThat(refusals).isEmpty();
   }
 
@@ -187,7 +189,9 @@ final class LargeTablePropertyTest {
                     timeMs,
                     name,
                     PrefixSet.of(group.getValue()),
-                    Collections.nCopies(group.getKey(), 2).stream().mapToInt(port -> port).toArray(),
+                    Collections.nCopies(group.getKey(), 2).stream()
+                        .mapToInt(port -> port)
+                        .toArray(),
                     timeMs))
         .toList();
   }

@@ -56,7 +56,9 @@ final class RecentRequests {
   }
 
   void restoreFrom(BinaryReader reader) {
-    reader.readList(BinaryReader::readLong).forEach(digest -> timeMsByDigest.put((long) digest, NO_TIME));
+    reader
+        .readList(BinaryReader::readLong)
+        .forEach(digest -> timeMsByDigest.put((long) digest, NO_TIME));
   }
 
   /** Writes nothing while the history is one that analysis version 16 could have. */

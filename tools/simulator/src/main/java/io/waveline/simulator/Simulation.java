@@ -129,7 +129,8 @@ public final class Simulation {
     long firstChangeMs =
         timeline.routeChanges.stream().mapToLong(RouteChange::timeMs).min().orElse(Long.MAX_VALUE);
     long firstFlowMs = getStartMs() - 1000L * scenario.export().computeMaxActiveTimeoutS();
-    return forwarding.createFeed(Math.min(firstChangeMs, firstFlowMs) - TABLE_LEAD_MS, scenario.routing());
+    return forwarding.createFeed(
+        Math.min(firstChangeMs, firstFlowMs) - TABLE_LEAD_MS, scenario.routing());
   }
 
   /** Opens a source of every datagram of the run. */

@@ -55,7 +55,8 @@ class RoutingTest {
     Simulation simulation =
         Simulations.create(
             seed,
-            FABRIC.replace("40}", "40, prefix_per_rack: true, switch_times: %b}".formatted(seed > 3))
+            FABRIC.replace(
+                    "40}", "40, prefix_per_rack: true, switch_times: %b}".formatted(seed > 3))
                 + """
                 events:
                   - {type: drain, repeat: 8, start_s: {uniform: [0, 50]}, duration_s: 15, target: {tier: {choice: [rack, spine, border, inter_region]}}}
@@ -64,7 +65,10 @@ class RoutingTest {
     ClosNetwork network = simulation.getNetwork();
 
     assertThat(countMismatches(simulation)).isZero();
-    assertThat(new SimulatedRouteFeed(simulation).readThrough(simulation.getStartMs() - 5_000).countRoutes())
+    assertThat(
+            new SimulatedRouteFeed(simulation)
+                .readThrough(simulation.getStartMs() - 5_000)
+                .countRoutes())
         .isEqualTo((network.getSwitches().size() - 1L) * network.rackCount);
   }
 

@@ -201,7 +201,8 @@ public final class ForwardingTable {
         PrefixSet::unite);
     sets.values().removeIf(PrefixSet::isEmpty);
     Map<Target, Routes> resolved = HashMap.newHashMap(sets.size());
-    sets.forEach((target, prefixes) -> resolved.put(target, resolveTarget(target, prefixes, ports)));
+    sets.forEach(
+        (target, prefixes) -> resolved.put(target, resolveTarget(target, prefixes, ports)));
     drainedRoutes = resolved;
     hasChanges = false;
     hasChangedNextHops = false;

@@ -38,7 +38,8 @@ final class PrefixColumn<V> {
     }
     boolean hasIpv4 = prefixes.getFirst().address().isIpv4();
     if (hasIpv4 != prefixes.getLast().address().isIpv4()) {
-      assignments.assignSet(isIpv4 ? prefixes.getLowerHalf() : prefixes.getUpperHalf(), absentValue);
+      assignments.assignSet(
+          isIpv4 ? prefixes.getLowerHalf() : prefixes.getUpperHalf(), absentValue);
     } else if (hasIpv4 == isIpv4) {
       assignments.assignSet(prefixes, absentValue);
     }

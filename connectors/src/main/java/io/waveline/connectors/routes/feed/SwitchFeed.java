@@ -101,8 +101,8 @@ public final class SwitchFeed {
   }
 
   /**
-   * Dates the changes that follow at {@code timeMs}, in place of {@link #commitChanges}. Those of one
-   * millisecond then become one step, however many messages they take.
+   * Dates the changes that follow at {@code timeMs}, in place of {@link #commitChanges}. Those of
+   * one millisecond then become one step, however many messages they take.
    */
   public void prepareChanges(long timeMs) {
     if (preparedTimeMs != timeMs) {
@@ -129,7 +129,8 @@ public final class SwitchFeed {
         });
     boolean hasChanged = pendingUpdates.size() > previousCount;
     maxRouteCount = hasChanged ? Math.max(maxRouteCount, table.countRoutes()) : maxRouteCount;
-    if (pendingUpdates.size() > 2 * Math.min(maxRouteCount, MAX_COUNTED_ROUTE_COUNT) + MAX_EXCESS_UPDATE_COUNT) {
+    if (pendingUpdates.size()
+        > 2 * Math.min(maxRouteCount, MAX_COUNTED_ROUTE_COUNT) + MAX_EXCESS_UPDATE_COUNT) {
       markUnknown(SwitchState.SYNCHRONIZING);
       markKnown(timeMs);
     }

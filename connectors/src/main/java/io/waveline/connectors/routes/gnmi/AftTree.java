@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Mirrors the OpenConfig state of one network instance, and keeps a table equal to it. */
 final class AftTree implements RouteMirror {
-  static final Gnmi.Path AFT_PATH =
-      GnmiPaths.parsePath("/network-instances/network-instance/afts");
+  static final Gnmi.Path AFT_PATH = GnmiPaths.parsePath("/network-instances/network-instance/afts");
   static final Gnmi.Path SYNC_FLAG_PATH =
-      GnmiPaths.parsePath("/network-instances/network-instance/afts/state-synced/state/ipv4-unicast");
+      GnmiPaths.parsePath(
+          "/network-instances/network-instance/afts/state-synced/state/ipv4-unicast");
 
   private static final List<String> MEMBERS = List.of("next-hops", "next-hop");
   private static final List<String> BACKUP_ACTIVE = List.of("state", "backup-active");

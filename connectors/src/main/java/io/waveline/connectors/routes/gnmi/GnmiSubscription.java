@@ -293,8 +293,8 @@ final class GnmiSubscription {
     }
 
     /**
-     * Returns whether the heartbeat's timestamp is that of its value's last
-     * change. Only a switch proves by that to be alive: a gateway may be sampling its cache.
+     * Returns whether the heartbeat's timestamp is that of its value's last change. Only a switch
+     * proves by that to be alive: a gateway may be sampling its cache.
      */
     private boolean recordHeartbeat(Gnmi.Notification notification) {
       if (config.target() != null) {

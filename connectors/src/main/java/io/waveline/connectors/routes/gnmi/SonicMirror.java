@@ -89,7 +89,8 @@ final class SonicMirror implements RouteMirror {
     boolean hadBacklog = hasBacklog;
     hasBacklog &= latestMs - latestChangeMs <= MAX_BACKLOG_PAUSE_MS;
     if (hadBacklog) {
-      return Optional.of("its routes changed without a pause for over 1 s, so their times are late");
+      return Optional.of(
+          "its routes changed without a pause for over 1 s, so their times are late");
     }
     return hasHadRoute
         ? Optional.empty()

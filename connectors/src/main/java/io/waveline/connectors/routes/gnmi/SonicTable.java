@@ -12,8 +12,8 @@ import tools.jackson.databind.JsonNode;
  * One table of SONiC's APPL_DB. A notification has a JSON object with all fields of each changed
  * key, and an empty object for a deleted one.
  *
- * <p>The server omits an entry that equals the one that it sent last, even if it has sent a deletion
- * since. The deletion of that key therefore proves nothing. The entry is in doubt until a
+ * <p>The server omits an entry that equals the one that it sent last, even if it has sent a
+ * deletion since. The deletion of that key therefore proves nothing. The entry is in doubt until a
  * subscription to the key alone has answered, and that stays open while an entry could be omitted.
  */
 final class SonicTable {
@@ -110,7 +110,9 @@ final class SonicTable {
       }
       if (Math.max(watch.answeredMs, watch.supersededMs) <= nowMs - WATCH_LINGER_MS) {
         closeWatch(key);
-      } else if (watch.cancellation == null && watch.retryMs <= nowMs && openCount++ < MAX_WATCH_COUNT) {
+      } else if (watch.cancellation == null
+          && watch.retryMs <= nowMs
+          && openCount++ < MAX_WATCH_COUNT) {
         watch.cancellation =
             subscriber.subscribeToPath(
                 createPath(name, key),

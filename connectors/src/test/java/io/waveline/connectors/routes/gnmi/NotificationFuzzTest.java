@@ -25,7 +25,8 @@ public final class NotificationFuzzTest {
 
   public static void fuzzerTestOneInput(byte[] input) {
     SingleSwitchSource source = new SingleSwitchSource();
-    AftTree tree = new AftTree(source.getTable(), Json.MAPPER.readValue("{}", GnmiConfig.class), true);
+    AftTree tree =
+        new AftTree(source.getTable(), Json.MAPPER.readValue("{}", GnmiConfig.class), true);
     NotificationReader.applyNotification(GnmiSourceTest.createInitialLeaves().build(), tree);
     try {
       tree.applyNotification(Gnmi.Notification.parseFrom(input));

@@ -50,7 +50,8 @@ final class SonicSourceTest {
     server.replaceEntry(ROUTE_TABLE, "fc00::/64", Map.of("nexthop_group", "12"));
     server.replaceEntry(ROUTE_TABLE, "10.2.0.0/16", Map.of("blackhole", "true"));
     server.replaceEntry(ROUTE_TABLE, "10.3.0.0/16", Map.of("ifname", "Vlan1000"));
-    server.replaceEntry(ROUTE_TABLE, "10.4.0.0/16", Map.of("ifname", "Ethernet1", "vni_label", "7"));
+    server.replaceEntry(
+        ROUTE_TABLE, "10.4.0.0/16", Map.of("ifname", "Ethernet1", "vni_label", "7"));
     server.replaceEntry(ROUTE_TABLE, "Vrf-red:10.5.0.0/16", TWO_PORTS);
     server.replaceEntry(GROUP_TABLE, "12", TWO_PORTS);
     server.replaceEntry(LAG_MEMBER_TABLE, "PortChannel1:Ethernet4", Map.of("status", "enabled"));

@@ -73,7 +73,8 @@ final class HealthyModel {
                 scenario.fabric(),
                 scenario.traffic(),
                 scenario.export(),
-                new Scenario.RoutingSpec(0, 0, 0, /* prefixPerRack= */ false, /* switchTimes= */ false),
+                new Scenario.RoutingSpec(
+                    0, 0, 0, /* prefixPerRack= */ false, /* switchTimes= */ false),
                 events));
     HealthyModel budgeted = new HealthyModel(OracleKind.BUDGETED, twin);
     HealthyModel informed = new HealthyModel(OracleKind.INFORMED, twin);
