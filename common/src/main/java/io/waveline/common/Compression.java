@@ -9,6 +9,8 @@ import com.github.luben.zstd.ZstdException;
 public final class Compression {
   private static final int LEVEL = 1;
   private static final int MAX_CONTENT_BYTES = 1 << 30;
+  private static final int JOB_BYTES = 1 << 20;
+  private static final int MIN_PARALLEL_BYTES = 2 * JOB_BYTES;
 
   // Matches must reach across the whole base. Zstandard lowers both sizes for small inputs.
   private static final int DELTA_WINDOW_LOG = 30;
@@ -19,6 +21,16 @@ public final class Compression {
 
   public static byte[] compress(byte[] content) {
     return Zstd.compress(content, LEVEL);
+  }
+
+  /** Returns one frame, which up to {@code threadCount} temporary threads compress in parts. */
+  public static byte[] compress(byte[] content, int threadCount) {
+    if (threadCount == 1 || content.length < MIN_PARALLEL_BYTES) {
+      return compress(content);
+    }
+    try (ZstdCompressCtx context = new ZstdCompressCtx()) {
+      return context.setLevel(LEVEL).setWorkers(threadCount).setJobSize(JOB_BYTES).compress(content);
+    }
   }
 
   public static int readContentSize(byte[] frame) {

@@ -1,5 +1,6 @@
 package io.waveline.common;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,5 +37,19 @@ class BinaryCodecTest {
   void refusesUnknownVersion() {
     assertThatThrownBy(() -> new BinaryReader(new byte[] {2}).requireVersion("segment", 1))
         .hasMessageContaining("segment format version 2");
+  }
+
+  @Test
+  void compressesOneFrameOnSeveralThreads() {
+    byte[] content = new byte[5 << 20];
+    Random random = new Random(1);
+    for (int index = 0; index < content.length; index++) {
+      content[index] = (byte) random.nextInt(16);
+    }
+
+    byte[] frame = Compression.compress(content, 3);
+
+    assertThat(frame.length).isLessThan(content.length * 2 / 3);
+    assertThat(Compression.decompress(frame)).isEqualTo(content);
   }
 }

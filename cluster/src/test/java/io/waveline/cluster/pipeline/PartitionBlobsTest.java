@@ -54,6 +54,23 @@ class PartitionBlobsTest {
   }
 
   @Test
+  void areDecodedFromTheOwnZoneAndNotStoredAgain() {
+    startCluster(9);
+    publishWindows(0, 2);
+    cluster.simulation.getNetwork().setSites(
+        IntStream.range(0, 3).mapToObj(zone -> IntStream.of(zone, zone + 3, zone + 6).mapToObj(PipelineCluster::getHost).toList()).toList(), 100);
+    assertThat(listPartitionBlobs()).hasSizeGreaterThan(1);
+
+    for (ContentHash hash : listPartitionBlobs()) {
+      long startMs = cluster.simulation.getNowMs();
+      assertThat(TestBackups.findBlob(cluster, cluster.getAnalyzer(4), hash)).isPresent();
+      assertThat(cluster.simulation.getNowMs() - startMs).isLessThan(200);
+      cluster.simulation.runFor(500);
+      assertThat(getDisk(4).exists("blobs/" + hash)).isFalse();
+    }
+  }
+
+  @Test
   void moveToTheMembersThatReplaceAllFormerOnes() {
     startCluster(3);
     publishWindows(0, 2);

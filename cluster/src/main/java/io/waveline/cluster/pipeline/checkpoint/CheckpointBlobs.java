@@ -29,14 +29,14 @@ public final class CheckpointBlobs {
         .reduce(Checkpoint::putAll);
   }
 
-  static SegmentContent encodeBlob(Checkpoint checkpoint) {
+  static SegmentContent encodeBlob(Checkpoint checkpoint, int threadCount) {
     byte[] encoded = checkpoint.encode();
     if (encoded.length > BlobStore.MAX_BYTES) {
       throw new IllegalStateException(
           "the checkpoint has %d bytes; the limit is %d"
               .formatted(encoded.length, BlobStore.MAX_BYTES));
     }
-    return SegmentContent.of(List.of(Compression.compress(encoded)));
+    return SegmentContent.of(List.of(Compression.compress(encoded, threadCount)));
   }
 
   static PartId getPartId(PartEntry entry) {

@@ -227,7 +227,7 @@ public final class WindowCheckpoint {
         startMs,
         () -> {
           CheckpointBlobs.joinBlobs(partitionBlobs).ifPresent(sections::putAll);
-          return CheckpointBlobs.encodeBlob(sections);
+          return CheckpointBlobs.encodeBlob(sections, services.loop().getComputeThreadCount());
         },
         content -> {
           blob = content;
