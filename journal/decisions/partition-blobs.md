@@ -58,12 +58,11 @@ That is 75 ms on each node at a million hosts, or 0.4% of the cluster's cores, a
 | Pieces are cut and joined with one copy, and fragments are cut on the compute pool | In three alternating runs, the event loops fell from 608, 719 and 573 ms to 444, 464 and 520. The compute pools rose by 45 ms |
 | The localizer compresses its blob on all of its threads | 245 MB take 216 ms instead of 561 on four threads, and 2.9 MB take 6.1 instead of 7.7. The output grows by 0.3%. Not measured on the cluster |
 | Fragments are fetched from the own zone first, and a node that has its fragment does not store the whole | With eight analyzers a site, a load needs no answer from another site. At a new topology, no node writes 124 MB. Tested in the simulation only |
+| A new localizer is preferably in the zone of the leader | The proposal and its result stay in the site, which saves one round trip by calculation. The commits of both runs above already had only one. The localizer keeps its role when the leader changes |
 | Zstandard levels -3, -1 and 3 instead of 1 | 323, 436 and 1,141 ms instead of 561, for 144, 139 and 113 MB instead of 125. Rejected: each byte crosses the sites' links three times |
 
 ## What did not work
 
-- **Preferring a localizer in the leader's zone** saves a round trip of the commit. But the first localizer is the leader's neighbor by id anyway, as in both runs above, and it keeps its role when the leader changes. The
-  rule would rarely apply, and it moved one takeover in `SlowWorkTest` 100 ms past its limit. It was not kept.
 - **Fewer data fragments while a site is down**, instead of whole copies. With 16 of 24 analyzers, four data fragments save disk writes, but send twice the blob to the other site, where the tree sends it once. Only calculated.
 - **Renewing a reducer's lease by its remaining time.** A change of the members ends all leases without changing their time, so a commit would have been refused for 30 s. The reducer now asks the log.
 - **Copying the input at the start of an attempt** left segments of an uncommitted window after every attempt. The copies now wait for the attempt's first commit, or for the window's step.

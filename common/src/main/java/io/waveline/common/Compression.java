@@ -29,7 +29,11 @@ public final class Compression {
       return compress(content);
     }
     try (ZstdCompressCtx context = new ZstdCompressCtx()) {
-      return context.setLevel(LEVEL).setWorkers(threadCount).setJobSize(JOB_BYTES).compress(content);
+      return context
+          .setLevel(LEVEL)
+          .setWorkers(threadCount)
+          .setJobSize(JOB_BYTES)
+          .compress(content);
     }
   }
 

@@ -57,8 +57,18 @@ class PartitionBlobsTest {
   void areDecodedFromTheOwnZoneAndNotStoredAgain() {
     startCluster(9);
     publishWindows(0, 2);
-    cluster.simulation.getNetwork().setSites(
-        IntStream.range(0, 3).mapToObj(zone -> IntStream.of(zone, zone + 3, zone + 6).mapToObj(PipelineCluster::getHost).toList()).toList(), 100);
+    cluster
+        .simulation
+        .getNetwork()
+        .setSites(
+            IntStream.range(0, 3)
+                .mapToObj(
+                    zone ->
+                        IntStream.of(zone, zone + 3, zone + 6)
+                            .mapToObj(PipelineCluster::getHost)
+                            .toList())
+                .toList(),
+            100);
     assertThat(listPartitionBlobs()).hasSizeGreaterThan(1);
 
     for (ContentHash hash : listPartitionBlobs()) {

@@ -66,4 +66,11 @@ class PlacementTest {
     assertThat(shardCounts[0]).isEqualTo(1);
     assertThat(shardCounts[1]).isGreaterThanOrEqualTo(3);
   }
+
+  @Test
+  void firstLocalizerIsInTheZoneOfTheLeader() {
+    PipelineCluster sites = new PipelineCluster(6);
+
+    assertThat(sites.getLocalizerId()).isEqualTo((sites.getLeaderId() + 3) % 6);
+  }
 }

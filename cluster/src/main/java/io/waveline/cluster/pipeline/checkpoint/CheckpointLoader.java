@@ -140,7 +140,10 @@ final class CheckpointLoader {
               ? stored.copyWithoutDetector(startMs)
               : stored.copyOpenAlarms(startMs);
       return new Input<>(
-          reduced, share.isLocalizer() ? List.of(CheckpointBlobs.encodeBlob(reduced, /* threadCount= */ 1)) : List.of());
+          reduced,
+          share.isLocalizer()
+              ? List.of(CheckpointBlobs.encodeBlob(reduced, /* threadCount= */ 1))
+              : List.of());
     }
     Stream.Builder<byte[]> copies = Stream.builder();
     if (share.isLocalizer()) {

@@ -109,7 +109,8 @@ public final class ReducerCheckpoints {
     previousStates = states;
     Checkpoint parts = new Checkpoint(startMs + Windows.LENGTH_MS);
     new TreeMap<>(states).forEach((index, state) -> window.addParts(index, state, parts));
-    loader.offload(startMs, () -> CheckpointBlobs.encodeBlob(parts, /* threadCount= */ 1), window::setBlob);
+    loader.offload(
+        startMs, () -> CheckpointBlobs.encodeBlob(parts, /* threadCount= */ 1), window::setBlob);
   }
 
   /**

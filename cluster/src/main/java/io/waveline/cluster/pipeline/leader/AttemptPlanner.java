@@ -34,6 +34,9 @@ final class AttemptPlanner {
   private static final double MIN_LOCALIZER_SPEED = 0.4;
   private static final double PRESENT_LOCALIZER_WEIGHT = 1.9;
 
+  /** A commit from another zone takes one more round trip, about a tenth of a conclusion. */
+  private static final double LEADER_ZONE_WEIGHT = 1.1;
+
   /** New ranges make senders resend everything, so they must reduce the cost by this factor. */
   private static final double MIN_RECUT_GAIN = 1.3;
 
@@ -256,14 +259,19 @@ final class AttemptPlanner {
   }
 
   /**
-   * Prefers a follower, then one that is not slow, then more cores, then faster ones. The present
-   * localizer, whose code is compiled, gives way to twice its cores.
+   * Prefers a follower, then one that is not slow, then more cores, then faster ones or the
+   * leader's zone. The present localizer, whose code is compiled, gives way to twice its cores.
    */
   private int selectLocalizer(
       @Nullable Assignment previous,
       List<LiveMember> live,
       Set<Integer> excludedIds,
       int leaderId) {
+    List<String> leaderZones =
+        live.stream()
+            .filter(node -> node.member().id() == leaderId)
+            .map(node -> node.member().zone())
+            .toList();
     Comparator<LiveMember> preference =
         Comparator.<LiveMember, Boolean>comparing(node -> node.member().id() != leaderId)
             .thenComparing(node -> speeds.getSpeed(toNode(node)) >= MIN_LOCALIZER_SPEED)
@@ -273,7 +281,10 @@ final class AttemptPlanner {
                         * (previous != null && previous.getLocalizer().equals(toNode(node))
                             ? PRESENT_LOCALIZER_WEIGHT
                             : 1))
-            .thenComparingDouble(node -> speeds.getSpeed(toNode(node)));
+            .thenComparingDouble(
+                node ->
+                    speeds.getSpeed(toNode(node))
+                        * (leaderZones.contains(node.member().zone()) ? LEADER_ZONE_WEIGHT : 1));
     return IntStream.range(0, live.size())
         .filter(index -> !excludedIds.contains(live.get(index).member().id()))
         .boxed()
