@@ -9,6 +9,9 @@ import java.util.List;
 
 /** References to messages in their batches, each with the switch that exported it. */
 public final class MessageList {
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int PREFETCHED_LINE_COUNT = 8;
+
   private final List<byte[]> batches = new ArrayList<>();
 
   /** By message: the index of its batch in the high half, and its offset there. */
@@ -56,6 +59,20 @@ public final class MessageList {
   public FlowMessage getMessage(int index, FlowMessage flyweight) {
     long location = locations.getLong(index);
     return flyweight.wrap(batches.get((int) (location >>> Integer.SIZE)), (int) location);
+  }
+
+  /**
+   * Loads the cache lines that a full message {@code index} takes. The caller must store the
+   * result, or the compiler removes the loads.
+   */
+  public int prefetchMessage(int index) {
+    long location = locations.getLong(index);
+    byte[] data = batches.get((int) (location >>> Integer.SIZE));
+    int sum = 0;
+    for (int line = 0; line < PREFETCHED_LINE_COUNT; line++) {
+      sum += data[Math.min(data.length - 1, (int) location + CACHE_LINE_BYTES * line)];
+    }
+    return sum;
   }
 
   /** Returns the switch that exported message {@code index}, or {@code Topology.NONE}. */

@@ -19,6 +19,8 @@ import java.util.function.Consumer;
 
 /** Passes each message of a growing list to a {@link CountScan} once its routes are known. */
 public final class IncrementalScan {
+  private static final int PREFETCHED_MESSAGE_COUNT = 32;
+
   private final MessageList messages;
   private final byte[] model;
   private final MemberPredictor predictor;
@@ -33,6 +35,9 @@ public final class IncrementalScan {
 
   private WindowContext context;
   private int nextIndex;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private int prefetchSum;
 
   /** {@code model} is an encoded {@link CountQuery}. */
   public IncrementalScan(
@@ -77,10 +82,20 @@ public final class IncrementalScan {
     }
     Arrays.sort(readyKeys.elements(), 0, readyKeys.size());
     for (int position = 0; position < readyKeys.size(); position++) {
+      if (position % PREFETCHED_MESSAGE_COUNT == 0) {
+        prefetchMessages(position);
+      }
       long key = readyKeys.getLong(position);
       scan.addMessage(messages.getMessage((int) key, message), (int) (key >> Integer.SIZE));
     }
     readyKeys.clear();
+  }
+
+  private void prefetchMessages(int start) {
+    int end = Math.min(readyKeys.size(), start + PREFETCHED_MESSAGE_COUNT);
+    for (int position = start; position < end; position++) {
+      prefetchSum += messages.prefetchMessage((int) readyKeys.getLong(position));
+    }
   }
 
   /** See {@link CountScan#takeLinkCounts}. */
