@@ -37,6 +37,7 @@ final class Spool {
   private static final Pattern FILE_NAME = Pattern.compile("[0-9]{18}");
   private static final long MAX_FILE_BYTES = 64 << 20;
   private static final long MAX_MEMORY_BYTES = 32 << 20;
+  private static final long MAX_CACHED_BYTES = 16 << 20;
   private static final int MIN_FILE_COUNT = 16;
   private static final long WRITE_TIMEOUT_MS = 2_000;
   private static final long MAX_WRITE_BYTES = 4 << 20;
@@ -63,7 +64,9 @@ final class Spool {
     /** Whether {@link #sync} has yet to close it. */
     boolean isOpen;
 
-    /** The chunks from {@link #readPosition} on, if the reader had caught up at their write. */
+    /**
+     * The chunks from {@link #readPosition} on, as far as the reader was close behind their write.
+     */
     final Deque<SpoolChunk> cachedChunks = new ArrayDeque<>();
 
     SpoolFile(String path, long size) {
@@ -548,7 +551,7 @@ final class Spool {
               SpoolChunk.writeEndMarker(target.handle(), position + length);
             }
           });
-      if (unreadFiles.size() == 1 && target.file().readPosition == target.file().size) {
+      if (mayCacheChunks(target.file())) {
         target.file().cachedChunks.addAll(chunks);
       }
       for (SpoolChunk chunk : chunks) {
@@ -570,6 +573,15 @@ final class Spool {
       }
     }
     return !isWriteFailing;
+  }
+
+  /** A reader that is only a little behind, as at each new file, need not read the disk. */
+  private boolean mayCacheChunks(SpoolFile file) {
+    long cachedBytes = file.cachedChunks.stream().mapToLong(SpoolChunk::length).sum();
+    return file.readPosition + cachedBytes == file.size
+        && unreadFiles.size() <= 2
+        && unreadFiles.stream().mapToLong(unread -> unread.size - unread.readPosition).sum()
+            <= Math.min(MAX_CACHED_BYTES, maxBytes / MIN_FILE_COUNT);
   }
 
   private void recordEviction(long lastExportTimeMs, long byteCount) {

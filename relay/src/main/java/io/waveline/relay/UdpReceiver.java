@@ -47,12 +47,23 @@ final class UdpReceiver implements Closeable {
   private static final int MAX_BATCHES_PER_SOCKET_TURN = 8;
 
   /**
-   * A wake-up costs as much as reading 20 datagrams, so the thread pauses to let them collect, for
-   * less time than a 4 Gbit/s burst takes to fill half of one socket's buffer.
+   * A wake-up costs as much as reading 50 datagrams, so the thread pauses to let them collect, for
+   * less time than a burst takes to fill half of one socket's buffer.
    */
   private static final long MAX_PAUSE_NS = 10_000_000;
 
-  private static final long BURST_NS_PER_BYTE = 2;
+  /** 1.6 Gbit/s for one socket, which has only a few of the exporters. */
+  private static final long BURST_NS_PER_BYTE = 5;
+
+  /** 4 Gbit/s. It applies for {@link #BUSY_PERIOD_US} after a socket was found busy. */
+  private static final long BUSY_NS_PER_BYTE = 2;
+
+  private static final long BUSY_PERIOD_US = 60_000_000;
+
+  /** A socket is busy if one turn reads more than its buffer's size divided by this. */
+  private static final int BUSY_DIVISOR = 16;
+
+  private static final int TYPICAL_DATAGRAM_BYTES = 1_500;
 
   private final List<UdpSocket> sockets = new ArrayList<>();
 
@@ -65,7 +76,7 @@ final class UdpReceiver implements Closeable {
 
   private final BlockingQueue<DatagramBlock> filledBlocks;
   private final BlockingDeque<DatagramBlock> emptyBlocks;
-  private final long pauseNs;
+  private final int socketBufferBytes;
   private DatagramBlock block = new DatagramBlock();
   private int batchIndex;
   private int batchSize;
@@ -73,6 +84,7 @@ final class UdpReceiver implements Closeable {
   private int nextSocketIndex;
   private boolean hasWarnedOfDrops;
   private volatile boolean wereSocketsEmpty;
+  private volatile long busyUntilUs = Long.MIN_VALUE;
   private volatile long latestToken;
   private volatile long lastDrainUs = getMonotonicUs();
   private volatile long blockDeadlineUs = getMonotonicUs();
@@ -97,12 +109,11 @@ final class UdpReceiver implements Closeable {
       close();
       throw failure;
     }
-    int bufferBytes = sockets.getFirst().getBufferBytes();
-    pauseNs = Math.min(MAX_PAUSE_NS, bufferBytes * BURST_NS_PER_BYTE / 2);
-    if (bufferBytes < MIN_ADVISED_SOCKET_BUFFER_BYTES) {
+    socketBufferBytes = sockets.getFirst().getBufferBytes();
+    if (socketBufferBytes < MIN_ADVISED_SOCKET_BUFFER_BYTES) {
       LOGGER.warn(
           "the UDP receive buffer has only {} bytes, so bursts may be lost; raise net.core.rmem_max to {}",
-          bufferBytes,
+          socketBufferBytes,
           SOCKET_BUFFER_BYTES);
     }
   }
@@ -132,7 +143,7 @@ final class UdpReceiver implements Closeable {
     DatagramBlock next = filledBlocks.poll();
     for (; next == null; next = filledBlocks.poll()) {
       if (readSockets(filledBlocks::isEmpty) && filledBlocks.isEmpty()) {
-        LockSupport.parkNanos(pauseNs);
+        LockSupport.parkNanos(getPauseNs());
         awaitInput((int) Math.ceilDiv(Math.max(0, blockDeadlineUs - getMonotonicUs()), 1000));
       }
     }
@@ -148,11 +159,16 @@ final class UdpReceiver implements Closeable {
    */
   void readSocketsIfOverdue() {
     long initialDrainUs = lastDrainUs;
-    LockSupport.parkNanos(2 * pauseNs);
+    LockSupport.parkNanos(2 * getPauseNs());
     if (lastDrainUs == initialDrainUs) {
       drainSockets();
     }
     awaitInput(BLOCK_INTERVAL_MS);
+  }
+
+  long getPauseNs() {
+    long nsPerByte = lastDrainUs < busyUntilUs ? BUSY_NS_PER_BYTE : BURST_NS_PER_BYTE;
+    return Math.min(MAX_PAUSE_NS, socketBufferBytes * nsPerByte / 2);
   }
 
   /** Polling all sockets costs as much as reading 20 datagrams, so steady traffic omits it. */
@@ -248,9 +264,14 @@ final class UdpReceiver implements Closeable {
   /** Returns whether the socket is empty. */
   private boolean receiveDatagrams(int socketIndex) {
     batchCollectorPort = collectorPorts.get(socketIndex);
+    long burstBytes = 0;
     for (int count = 0; count < MAX_BATCHES_PER_SOCKET_TURN; count++) {
       batchIndex = 0;
       batchSize = batch.receiveFrom(sockets.get(socketIndex));
+      burstBytes += (long) batchSize * TYPICAL_DATAGRAM_BYTES;
+      if (burstBytes > socketBufferBytes / BUSY_DIVISOR) {
+        busyUntilUs = getMonotonicUs() + BUSY_PERIOD_US;
+      }
       if (!storeBatch()) {
         return false;
       } else if (batchSize < DatagramBatch.CAPACITY) {

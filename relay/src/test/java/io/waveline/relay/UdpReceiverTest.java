@@ -107,6 +107,32 @@ class UdpReceiverTest {
   }
 
   @Test
+  void pausesLessAfterABurstAtOneSocket() throws IOException {
+    try (UdpReceiver receiver =
+            new UdpReceiver(List.of(new Endpoint("127.0.0.1", 0)), 16 << 20, 0);
+        DatagramChannel exporter = DatagramChannel.open();
+        UdpSocket probe =
+            UdpSocket.bind(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 64 << 20, false)) {
+      assumeTrue(probe.getBufferBytes() <= 4 << 20, "a larger buffer always has the longest pause");
+      exporter.connect(receiver.getEndpoints().getFirst().toSocketAddress());
+      long initialPauseNs = receiver.getPauseNs();
+      exporter.write(ByteBuffer.allocate(8));
+      receiver.receiveBlocks();
+      assertThat(receiver.getPauseNs()).isEqualTo(initialPauseNs);
+
+      for (int index = 0; index < 250; index++) {
+        exporter.write(ByteBuffer.allocate(8));
+      }
+      receiver.receiveBlocks();
+
+      assertThat(receiver.getPauseNs())
+          .isEqualTo(probe.getBufferBytes())
+          .isLessThan(initialPauseNs);
+    }
+  }
+
+  @Test
   void givesADatagramOnlyATokenThatPrecedesItsArrival() throws IOException, InterruptedException {
     try (UdpReceiver receiver =
             new UdpReceiver(List.of(new Endpoint("127.0.0.1", 0)), 16 << 20, 1);

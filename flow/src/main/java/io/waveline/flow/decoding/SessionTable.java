@@ -214,8 +214,8 @@ public final class SessionTable {
   public byte[] encode() {
     // Sessions share most of their tables and options, so each instance is looked at once.
     Map<TemplateTable, SessionGroup> groups = new LinkedHashMap<>();
-    Map<TemplateTable, SessionGroup> groupsByInstance = new IdentityHashMap<>();
-    Map<ExporterOptions, byte[]> encodedOptions = new IdentityHashMap<>();
+    IdentityHashMap<TemplateTable, SessionGroup> groupsByInstance = new IdentityHashMap<>();
+    IdentityHashMap<ExporterOptions, byte[]> encodedOptions = new IdentityHashMap<>();
     for (var entry : Long2ObjectMaps.fastIterable(sessions)) {
       Session session = entry.getValue();
       SessionGroup group =

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -56,7 +57,8 @@ public final class CaptureDecodeBenchmark implements AdmissionSink {
 
   private void decodeCaptures(Path directory) throws IOException {
     DatagramBlock block = new DatagramBlock();
-    try (CaptureMerger source = CaptureMerger.openDirectory(directory, System.err::println)) {
+    Consumer<String> warnings = System.err::println;
+    try (CaptureMerger source = CaptureMerger.openDirectory(directory, warnings)) {
       for (Datagram datagram = source.readNext(); datagram != null; datagram = source.readNext()) {
         block.add(datagram);
         if (!block.hasRoom()) {
