@@ -146,6 +146,20 @@ final class PipelineCluster {
     return cluster;
   }
 
+  static PipelineCluster startWithoutReducers(int nodeCount) {
+    PipelineCluster cluster =
+        new PipelineCluster(
+            new Simulation(1),
+            nodeCount,
+            3,
+            64 << 20,
+            RETENTION,
+            CopyPolicy.DEFAULT.acrossZones(),
+            /* usesReducers= */ false);
+    cluster.commitRoutes(ROUTES.getWatermarkMs());
+    return cluster;
+  }
+
   static PipelineCluster startWithSeed(long seed, int nodeCount) {
     PipelineCluster cluster =
         new PipelineCluster(new Simulation(seed), nodeCount, 3, 64 << 20, RETENTION);

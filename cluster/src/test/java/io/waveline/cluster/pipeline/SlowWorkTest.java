@@ -83,9 +83,17 @@ class SlowWorkTest {
 
   /** A plain timeout of 20 s, with a check of the preparation's time, takes at least this long. */
   @ParameterizedTest
-  @CsvSource({"2, 5, 1500, 40000", "3, 5, 1500, 40000", "16, 5, 1500, 32500", "7, 3, 4000, 43500"})
-  void throttledLocalizerIsReplaced(int nodeCount, int slowdown, long costMs, long limitMs) {
-    startCluster(nodeCount, costMs);
+  @CsvSource({
+    "2, 5, 1500, 40000, false",
+    "3, 5, 1500, 40000, false",
+    "16, 5, 1500, 32500, false",
+    "7, 3, 4000, 43500, false",
+    "3, 5, 1500, 40000, true",
+    "16, 5, 1500, 32500, true"
+  })
+  void throttledLocalizerIsReplaced(
+      int nodeCount, int slowdown, long costMs, long limitMs, boolean usesReducers) {
+    startCluster(nodeCount, costMs, usesReducers);
     int slowId = cluster.getLocalizerId();
     runUntil(() -> isCommitted(6));
     throttleMachine(slowId, slowdown);
@@ -135,12 +143,15 @@ class SlowWorkTest {
   }
 
   private void startCluster(int nodeCount) {
-    startCluster(nodeCount, /* localizerCostMs= */ 0);
+    startCluster(nodeCount, /* localizerCostMs= */ 0, /* usesReducers= */ true);
   }
 
   /** Returns just before window 3 is due. */
-  private void startCluster(int nodeCount, long localizerCostMs) {
-    cluster = new PipelineCluster(nodeCount);
+  private void startCluster(int nodeCount, long localizerCostMs, boolean usesReducers) {
+    cluster =
+        usesReducers
+            ? new PipelineCluster(nodeCount)
+            : PipelineCluster.startWithoutReducers(nodeCount);
     cluster.failingSteps.setLocalizerCostsMs(_ -> localizerCostMs);
     for (int id : cluster.listRunningIds()) {
       cluster.getMachine(id).setComputeThreadCount(4);

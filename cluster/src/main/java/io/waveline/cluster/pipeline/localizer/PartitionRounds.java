@@ -129,8 +129,8 @@ final class PartitionRounds {
   }
 
   /** Makes the reducers store their state, after the rounds that they have been sent. */
-  void exportStates(Consumer<List<Reply>> onReplies) {
-    sendToAllReducers(
+  ReducerCalls.Call exportStates(Consumer<List<Reply>> onReplies) {
+    return sendToAllReducers(
         TreeRequest.Type.EXPORT_STATE, _ -> RequestControl.getDefaultInstance(), onReplies);
   }
 

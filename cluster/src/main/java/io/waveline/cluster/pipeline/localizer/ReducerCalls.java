@@ -28,17 +28,18 @@ public final class ReducerCalls {
 
   /** One request to each of some reducers. */
   final class Call {
-    private final boolean isAwaitedByStep;
+
     private final Set<Integer> pendingIds;
     private final int participantCount;
     private final List<Reply> replies = new ArrayList<>();
     private final Consumer<List<Reply>> onReplies;
+    private boolean isAwaitedByStep;
     private BooleanSupplier hasInputs = () -> true;
 
     private Call(Map<Integer, TreeRequest> requests, Consumer<List<Reply>> onReplies) {
       this.isAwaitedByStep =
           requests.values().stream()
-              .noneMatch(request -> request.type() == TreeRequest.Type.STATE_RECEIPT);
+              .anyMatch(request -> request.type() == TreeRequest.Type.PARTITION_ROUND);
       this.pendingIds = new TreeSet<>(requests.keySet());
       // The localizer counts as having answered, so that a single remote reducer can lag.
       this.participantCount = requests.size() + (requests.containsKey(services.localId()) ? 0 : 1);
@@ -50,6 +51,11 @@ public final class ReducerCalls {
      */
     void setInputCondition(BooleanSupplier condition) {
       hasInputs = condition;
+    }
+
+    /** Only a round is awaited from its start. The localizer works during the other calls. */
+    void markAwaitedByStep() {
+      isAwaitedByStep = true;
     }
 
     private void addAnswer(int reducerId, ReducerAnswer answer) {

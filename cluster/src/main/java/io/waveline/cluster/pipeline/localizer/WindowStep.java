@@ -74,7 +74,7 @@ final class WindowStep {
 
   private boolean hasQueriedOwners;
   private boolean isAwaitingOwners;
-  private boolean hasRequestedExport;
+  private ReducerCalls.@Nullable Call exportCall;
   private @Nullable List<Reply> exportReplies;
   private @Nullable Conclusion conclusion;
 
@@ -275,15 +275,16 @@ final class WindowStep {
   }
 
   /** No round after the evidence changes a partition, so its state is stored during inference. */
-  private void requestExport() {
-    if (!hasRequestedExport) {
-      hasRequestedExport = true;
-      partitions.exportStates(
-          replies -> {
-            exportReplies = replies;
-            finishIfComplete();
-          });
+  private ReducerCalls.Call requestExport() {
+    if (exportCall == null) {
+      exportCall =
+          partitions.exportStates(
+              replies -> {
+                exportReplies = replies;
+                finishIfComplete();
+              });
     }
+    return exportCall;
   }
 
   private void acceptConclusion(Conclusion result) {
@@ -293,7 +294,7 @@ final class WindowStep {
     commit.setDrains(
         shared.drains.finishStep(context.getEndMs(), localizer.getDrains(), result.drains),
         shared.drains::reportCommittedWindows);
-    requestExport();
+    requestExport().markAwaitedByStep();
     finishIfComplete();
   }
 

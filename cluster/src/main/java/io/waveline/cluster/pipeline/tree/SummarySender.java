@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 
 /** Splits count summaries, and sends the partitions' parts straight to their reducers. */
 final class SummarySender {
-  @SuppressWarnings("ArrayRecordComponent")
-  private record SplitSummary(byte[] localizerPart, Map<Integer, byte[]> bundlesByReducerId) {}
+  private record SplitSummary(
+      List<byte[]> localizerParts, Map<Integer, byte[]> bundlesByReducerId) {}
 
   private final NodeServices services;
   private final ReducerChannel reducers;
@@ -43,10 +43,11 @@ final class SummarySender {
   }
 
   /**
-   * Sends every reducer one bundle in the exchange of {@code request}. {@code onLocalizerPart} gets
-   * the rest of {@code summaries}, or no bytes if there are none.
+   * Sends every reducer one bundle in the exchange of {@code request}. {@code onLocalizerParts}
+   * gets the rest of {@code summaries} as one, or none if there are none.
    */
-  void sendParts(TreeRequest request, List<byte[]> summaries, Consumer<byte[]> onLocalizerPart) {
+  void sendParts(
+      TreeRequest request, List<byte[]> summaries, Consumer<List<byte[]>> onLocalizerParts) {
     services
         .stepExecutor()
         .offloadWhileOpen(
@@ -58,7 +59,7 @@ final class SummarySender {
               split.bundlesByReducerId.forEach(
                   (reducerId, bundle) ->
                       reducers.sendRequest(reducerId, createRequest(request, bundle), _ -> {}));
-              onLocalizerPart.accept(split.localizerPart);
+              onLocalizerParts.accept(split.localizerParts);
             });
   }
 
@@ -68,16 +69,16 @@ final class SummarySender {
 
   private SplitSummary splitSummaries(List<byte[]> summaries) {
     PartitionBundle bundle = new PartitionBundle();
-    byte[] localizerPart = new byte[0];
+    List<byte[]> localizerParts = List.of();
     if (!summaries.isEmpty()) {
       SummaryParts parts =
           Summaries.splitAnswers(
               summaries, placement.topology(), placement.layout(), services.getParallelism());
       bundle.addMessages(parts.partitions().toMap(placement.layout()));
-      localizerPart = parts.localizer();
+      localizerParts = List.of(parts.localizer());
     }
     return new SplitSummary(
-        localizerPart,
+        localizerParts,
         placement.encodeByReducer(
             bundle, /* includesEmpty= */ true, services.localId(), services.getParallelism()));
   }

@@ -18,20 +18,25 @@ import io.waveline.cluster.timing.Timing.SpeedProbes;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.QueryModels;
 import io.waveline.detector.step.Summaries;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's position in one attempt's tree, whose root is the localizer. It passes each request
@@ -42,6 +47,8 @@ import org.jspecify.annotations.Nullable;
  * suspects until the leader starts a new attempt, which is cheap because owners keep their batches.
  */
 public final class TreeNode {
+
+  private static final Logger LOG = LoggerFactory.getLogger(TreeNode.class);
 
   /** Below this CPU time for each unit of time, the compute pool is idle or blocked. */
   private static final double MIN_BUSY_THREAD_COUNT = 0.05;
@@ -57,10 +64,14 @@ public final class TreeNode {
   private final StragglerTimeout stragglerTimeout;
   private final Reducer reducer;
 
-  /** The members that split summaries, and this node's part in that if it is one of them. */
-  private final Set<Integer> senderIds;
-
+  /** Present if this node splits summaries for the reducers. */
   private final @Nullable SummarySender sender;
+
+  /** The members whose summaries it then splits: itself, and the children that are no senders. */
+  private final Set<Integer> wholeSummaryIds;
+
+  /** The announced models, which the first queries of their windows omit. */
+  private final NavigableMap<Long, byte[]> modelsByWindow = new TreeMap<>();
 
   private final Set<Gather> gathers = new LinkedHashSet<>();
   private final Set<Suspicion> suspicions = new LinkedHashSet<>();
@@ -87,91 +98,63 @@ public final class TreeNode {
     final Map<Integer, byte[]> resultsById = new LinkedHashMap<>();
     final Map<Integer, Long> lagsMs;
 
-    /** The summaries that this node splits, or null if it has done so or does not. */
-    @Nullable List<byte[]> wholeSummaries;
-
-    List<byte[]> localSummaries = List.of();
-    boolean isSplitting;
+    /** Has the results of a request for summaries, instead of {@link #resultsById}. */
+    final SummaryCollector summaries;
 
     Gather(TreeRequest request, Consumer<Optional<List<byte[]>>> responder) {
       this.request = request;
       this.responder = responder;
       this.lagsMs = request.type() == TreeRequest.Type.QUERY ? stepLagsMs : new HashMap<>();
       pendingIds.add(services.localId());
-      if (sender != null && request.control().getExchangeIdsCount() > 0) {
-        wholeSummaries = new ArrayList<>();
-      }
-    }
-
-    void addLocalSummaries(List<byte[]> summaries) {
-      if (wholeSummaries != null) {
-        wholeSummaries.addAll(summaries);
-        addResult(services.localId(), new byte[0]);
-      } else if (isRoot) {
-        // The step reads them on all threads, which takes less time than merging them on one.
-        localSummaries = summaries;
-        addResult(services.localId(), new byte[0]);
-      } else {
-        combineResults(
-            request,
-            summaries,
-            merged -> merged.ifPresent(summary -> addResult(services.localId(), summary)));
-      }
+      logProgress(request, "request of {} bytes", request.query().length);
+      this.summaries =
+          new SummaryCollector(
+              services,
+              request,
+              request.control().getExchangeIdsCount() > 0 ? sender : null,
+              wholeSummaryIds);
     }
 
     void addResult(int memberId, byte[] result) {
-      if (closed || !pendingIds.remove(memberId)) {
-        return;
+      if (isSummarized(request)) {
+        addSummaries(memberId, result.length == 0 ? List.of() : List.of(result), () -> {});
+      } else if (!closed && pendingIds.remove(memberId)) {
+        if (result.length > 0) {
+          resultsById.put(memberId, result);
+        }
+        respondIfComplete();
       }
-
-      if (result.length > 0 && wholeSummaries != null && hasWholeSummary(memberId)) {
-        wholeSummaries.add(result);
-      } else if (result.length > 0) {
-        resultsById.put(memberId, result);
-      }
-      splitIfComplete();
-      respondIfComplete();
     }
 
-    private boolean hasWholeSummary(int memberId) {
-      return memberId == services.localId() || !senderIds.contains(memberId);
-    }
-
-    /** The parts for the reducers do not wait for the children that send their own. */
-    private void splitIfComplete() {
-      List<byte[]> summaries = wholeSummaries;
-      if (sender == null
-          || summaries == null
-          || pendingIds.stream().anyMatch(this::hasWholeSummary)) {
-        return;
+    /** See {@link SummaryCollector#addSummaries}. */
+    void addSummaries(int memberId, List<byte[]> added, Runnable onAdded) {
+      if (!closed && pendingIds.remove(memberId)) {
+        logProgress(request, "summaries of node {}", memberId);
+        summaries.addSummaries(
+            memberId,
+            added,
+            () -> {
+              onAdded.run();
+              respondIfComplete();
+            });
       }
-
-      wholeSummaries = null;
-      isSplitting = true;
-      sender.sendParts(
-          request,
-          summaries,
-          localizerPart -> {
-            isSplitting = false;
-            if (localizerPart.length > 0) {
-              resultsById.put(services.localId(), localizerPart);
-            }
-            respondIfComplete();
-          });
     }
 
     private void respondIfComplete() {
-      if (!pendingIds.isEmpty() || isSplitting) {
+      if (!pendingIds.isEmpty() || summaries.isSplitting()) {
         return;
       }
 
       gathers.remove(this);
+      logProgress(request, "all {} answers", childIds.size() + 1);
       if (request.type() == TreeRequest.Type.BENCHMARK) {
         renewTimeoutsOfBusyMembers(resultsById);
       }
       responder.accept(
           Optional.of(
-              Stream.concat(localSummaries.stream(), resultsById.values().stream()).toList()));
+              isSummarized(request)
+                  ? summaries.takeSummaries()
+                  : List.copyOf(resultsById.values())));
       if (request.type() == TreeRequest.Type.QUERY) {
         analyses.setPaused(false);
       }
@@ -207,12 +190,17 @@ public final class TreeNode {
 
     TreeShape shape = new TreeShape(assignment);
     this.childIds = shape.listChildIds(services.localId());
-    this.senderIds =
+    Set<Integer> senderIds =
         placement.isCentral(assignment.getLocalizer().id()) ? Set.of() : shape.findSenderIds();
     this.sender =
         senderIds.contains(services.localId())
             ? new SummarySender(services, reducers, placement)
             : null;
+    this.wholeSummaryIds =
+        Stream.concat(
+                Stream.of(services.localId()),
+                childIds.stream().filter(id -> !senderIds.contains(id)))
+            .collect(Collectors.toSet());
     this.reducer = reducers.getLocalReducer();
     // Another node than the root may not have applied a change of the topology yet.
     this.subtreeQueries =
@@ -259,6 +247,7 @@ public final class TreeNode {
               () -> Optional.of(Summaries.merge(results)),
               merged -> {
                 runningMergeCount--;
+                logProgress(request, "{} summaries merged", results.size());
                 responder.accept(merged);
               });
     } else {
@@ -278,10 +267,11 @@ public final class TreeNode {
     }
     Gather gather = new Gather(request, responder);
     gathers.add(gather);
+    TreeRequest forwarded = removeAnnouncedModel(request);
     for (int childId : childIds) {
       channel.sendTreeRequest(
           childId,
-          subtreeQueries.selectRequest(request, childId),
+          subtreeQueries.selectRequest(forwarded, childId),
           answer ->
               answer.ifPresentOrElse(
                   result -> gather.addResult(childId, result),
@@ -291,11 +281,14 @@ public final class TreeNode {
     switch (request.type()) {
       case PROBE -> answerProbes();
       case MODEL -> {
+        modelsByWindow.put(request.windowStartMs(), request.query());
         analyses.setModel(request.windowStartMs(), request.query());
         onResult.accept(new byte[0]);
       }
       case PARTIAL_COUNTS ->
-          analyses.takePartialSummary(request.windowStartMs(), gather::addLocalSummaries);
+          analyses.takePartialSummary(
+              request.windowStartMs(),
+              summaries -> gather.addSummaries(services.localId(), summaries, () -> {}));
       case FREEZE -> {
         if (frozenWindows.isEmpty() && services.state().getLastWindow() == null) {
           // No model precedes the first query, which waits for the localizer's own route tables.
@@ -308,12 +301,7 @@ public final class TreeNode {
             request.windowStartMs(),
             part -> services.loop().execute(() -> onResult.accept(part)));
       }
-      case QUERY -> {
-        // Otherwise the freeze request was lost with its connection, which the parent is reporting.
-        if (frozenWindows.contains(request.windowStartMs())) {
-          answerQuery(request, gather::addLocalSummaries);
-        }
-      }
+      case QUERY -> answerQuery(gather);
       case BENCHMARK -> measureSpeed(onResult);
       case TIMINGS -> onResult.accept(answerTimes.encodeTimings(request.windowStartMs()));
       case CLOSING_HEADERS -> {
@@ -342,6 +330,7 @@ public final class TreeNode {
   public void onStateChanged() {
     long nextWindowMs = services.state().getNextWindowStartMs();
     frozenWindows.headSet(nextWindowMs).clear();
+    modelsByWindow.headMap(nextWindowMs).clear();
     analyses.releaseWindowsBefore(services.state().getNextAnalyzedWindowMs());
     answerProbes();
   }
@@ -387,29 +376,44 @@ public final class TreeNode {
     gathers.clear();
   }
 
+  private TreeRequest removeAnnouncedModel(TreeRequest request) {
+    byte[] model = modelsByWindow.get(request.windowStartMs());
+    return request.type() == TreeRequest.Type.QUERY && model != null
+        ? request.withQuery(QueryModels.removeModel(request.query(), model))
+        : request;
+  }
+
   /**
-   * Later windows leave the cores to the query, and to the transfer of a short round's answers. In
-   * the longest round they go on while slower owners finish.
+   * Later windows leave the cores to the query and the split of its answer, and to the transfer of
+   * a short round's answers. In the longest round they go on while slower owners finish.
    */
-  private void answerQuery(TreeRequest request, Consumer<List<byte[]>> onSummaries) {
-    long startMs = request.windowStartMs();
+  private void answerQuery(Gather gather) {
+    long startMs = gather.request.windowStartMs();
+    byte[] query = gather.request.query();
+    byte[] model = modelsByWindow.get(startMs);
+    // The freeze request or the model was lost with its connection, which the parent is reporting.
+    if (!frozenWindows.contains(startMs) || (model == null && QueryModels.lacksModel(query))) {
+      return;
+    }
+
     long receivedMs = services.loop().getMonotonicMs();
-    analyses.setPaused(true);
-    analyses.answerQuery(
-        startMs,
-        request.query(),
-        summaries -> {
+    Runnable onAnswered =
+        () -> {
           if (analyses.hasShards()) {
             answerTimes.recordAnswer(
                 startMs,
                 services.loop().getMonotonicMs() - receivedMs,
                 analyses.estimateDurationMs(startMs));
           }
-          onSummaries.accept(summaries);
           if (stepRoundCount < Localizer.LONGEST_ROUND) {
             analyses.setPaused(false);
           }
-        });
+        };
+    analyses.setPaused(true);
+    analyses.answerQuery(
+        startMs,
+        model == null ? query : QueryModels.restoreModel(query, model),
+        summaries -> gather.addSummaries(services.localId(), summaries, onAnswered));
   }
 
   private void sampleComputeCpu() {
@@ -448,9 +452,16 @@ public final class TreeNode {
         || gathers.stream()
             .anyMatch(
                 gather ->
-                    gather.isSplitting
+                    gather.summaries.isSplitting()
                         || (isSummarized(gather.request)
                             && gather.pendingIds.contains(services.localId())));
+  }
+
+  /** The times of these lines show which hop of a round takes long. */
+  private static void logProgress(TreeRequest request, String event, int value) {
+    if (LOG.isDebugEnabled() && request.type() != TreeRequest.Type.PROBE) {
+      LOG.debug("window {}, {}: " + event, request.windowStartMs(), request.type(), value);
+    }
   }
 
   private static boolean isSummarized(TreeRequest request) {
