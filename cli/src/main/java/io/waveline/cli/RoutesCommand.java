@@ -144,7 +144,11 @@ final class RoutesCommand {
               names = "--to-ms",
               paramLabel = "TIME",
               description = "With --from-ms, the end; default: the routing watermark.")
-          @Nullable Long toMs)
+          @Nullable Long toMs,
+      @Option(
+              names = "--prefix-sets",
+              description = "Print one line for each next-hop group instead of each prefix.")
+          boolean usesPrefixSets)
       throws IOException {
     if (fromMs == null && toMs != null) {
       throw new InvalidInputException("--to-ms needs --from-ms");
@@ -182,6 +186,9 @@ final class RoutesCommand {
             fromMs == null ? "the present one" : "that of --from-ms");
       }
       RouteFeedWriter writer = new RouteFeedWriter(new FileOutputStream(FileDescriptor.out));
+      if (usesPrefixSets) {
+        writer.usePrefixSets();
+      }
       HistoryExport.writeFeed(routing.history(), routing.topology(), writer);
       writer.flush();
     }

@@ -96,10 +96,10 @@ public final class DeviceTable {
         .toList();
   }
 
-  void addRoutedLinks(BitSet target) {
+  void setRoutedLinks(BitSet target, boolean isRouted) {
     for (int directedLink : routedLinks) {
       if (directedLink >= 0) {
-        target.set(directedLink);
+        target.set(directedLink, isRouted);
       }
     }
   }

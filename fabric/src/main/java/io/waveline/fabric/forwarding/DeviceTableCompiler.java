@@ -33,6 +33,7 @@ final class DeviceTableCompiler {
   private final Map<NextHops, int[]> groups = new HashMap<>();
 
   /** New timelines share these arrays with the ones that are kept. */
+  @SuppressWarnings("UndefinedEquals") // The strategy compares the arrays by content.
   private final ObjectOpenCustomHashSet<int[]> previousGroups =
       new ObjectOpenCustomHashSet<>(IntArrays.HASH_STRATEGY);
 

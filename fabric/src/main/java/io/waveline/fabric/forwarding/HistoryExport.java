@@ -1,5 +1,6 @@
 package io.waveline.fabric.forwarding;
 
+import io.waveline.fabric.PrefixSet;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory.RouteSlot;
 import io.waveline.fabric.routes.NextHops;
@@ -54,13 +55,12 @@ public final class HistoryExport {
   }
 
   private void addSwitch(RouteSlot slot, TimeSpans allUnknownSpans) {
-    PrefixMap<NextHops> initialTable = slot.routes.getTable(fromMs);
-    if (!initialTable.getPrefixes().isEmpty()) {
-      addRoutes(slot, fromMs, initialTable, List.of());
+    addRoutes(fromMs, listRoutes(slot, fromMs));
+    for (RouteChange change : slot.routes.listChanges(fromMs, toMs)) {
+      addRoutes(
+          change.timeMs(),
+          List.of(createUpdate(slot, change.timeMs(), change.prefixes(), change.nextHops())));
     }
-    slot.routes.listChanges(fromMs, toMs).stream()
-        .collect(Collectors.groupingBy(RouteChange::timeMs))
-        .forEach((timeMs, changes) -> addRoutes(slot, timeMs, new PrefixMap<>(), changes));
     TimeSpans unknownSpans = allUnknownSpans.slice(fromMs, toMs);
     TimeSpans verifiedSpans = slot.verifiedSpans.slice(fromMs, toMs);
     LongStream.concat(unknownSpans.streamBounds(), verifiedSpans.streamBounds())
@@ -73,16 +73,8 @@ public final class HistoryExport {
                     writer -> writeState(slot, timeMs, unknownSpans.contains(timeMs), writer)));
   }
 
-  /** The rows are listed only when they are written. */
-  private void addRoutes(
-      RouteSlot slot, long timeMs, PrefixMap<NextHops> table, List<RouteChange> changes) {
-    addLines(
-        timeMs,
-        writer -> {
-          for (RouteRow row : RouteRow.listRows(table, changes)) {
-            writer.writeUpdate(createUpdate(slot, row, timeMs));
-          }
-        });
+  private void addRoutes(long timeMs, List<RouteUpdate> routes) {
+    routes.forEach(route -> addLines(timeMs, writer -> writer.writeUpdate(route)));
   }
 
   private void addLines(long timeMs, Lines lines) {
@@ -94,17 +86,22 @@ public final class HistoryExport {
     writer.writeSnapshot(
         timeMs,
         slot.deviceName,
-        RouteRow.listRows(slot.routes.getTable(timeMs), List.of()).stream()
-            .map(row -> createUpdate(slot, row, timeMs))
-            .toList(),
+        listRoutes(slot, timeMs),
         slot.verifiedSpans.contains(timeMs));
     if (isUnknown) {
       writer.writeUnknown(timeMs, slot.deviceName);
     }
   }
 
-  private RouteUpdate createUpdate(RouteSlot slot, RouteRow row, long timeMs) {
-    NextHops nextHops = validator.restrictToLinks(slot.deviceName, row.nextHops());
-    return new RouteUpdate(timeMs, slot.deviceName, row.prefix(), nextHops.ifindexes);
+  private List<RouteUpdate> listRoutes(RouteSlot slot, long timeMs) {
+    return slot.routes.getTable(timeMs).listGroups().stream()
+        .map(group -> createUpdate(slot, timeMs, group.getValue(), group.getKey()))
+        .toList();
+  }
+
+  private RouteUpdate createUpdate(
+      RouteSlot slot, long timeMs, PrefixSet prefixes, NextHops nextHops) {
+    int[] ifindexes = validator.restrictToLinks(slot.deviceName, nextHops).ifindexes;
+    return new RouteUpdate(timeMs, slot.deviceName, prefixes, ifindexes);
   }
 }

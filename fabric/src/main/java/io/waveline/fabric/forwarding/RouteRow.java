@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** One prefix's route from {@code timeMs} on: the form of exports and of released histories. */
+/** One prefix's route from {@code timeMs} on: the form of released histories and digests. */
 record RouteRow(Prefix prefix, long timeMs, NextHops nextHops) {
   /** The time of a route that has been in force since before the retained history or the span. */
   static final long INITIAL_TIME_MS = Long.MIN_VALUE;

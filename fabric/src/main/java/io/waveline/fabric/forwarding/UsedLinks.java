@@ -12,19 +12,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The directed links that the routes at the end of a view use; a bundle is represented by its
- * leader. Each set is computed on first use, and shared by all views with the same routes at their
+ * leader. It is shared by all views with the same routes at their
  * end. Thread-safe.
  */
 final class UsedLinks {
   private final Topology topology;
   private final DestinationClasses classes;
   private final DeviceTable[] tables;
-  private volatile @Nullable BitSet routedLinks;
+  private final BitSet routedLinks;
   private final BitSet switchesWithUnknownRoute = new BitSet();
   private volatile @Nullable BitSet unroutedLinks;
   private @Nullable BitSet carryingLinks;
 
-  UsedLinks(Topology topology, DestinationClasses classes, DeviceTable[] tables) {
+  UsedLinks(Topology topology, DestinationClasses classes, DeviceTable[] tables, BitSet routedLinks) {
+    this.routedLinks = routedLinks;
     this.topology = topology;
     this.classes = classes;
     this.tables = tables;
@@ -37,15 +38,14 @@ final class UsedLinks {
     return switchesWithUnknownRoute.get(device);
   }
 
-  /** Returns the undirected links between switches of which some direction is not routed. */
+  /** Returns the undirected links between switches of which some direction is not routedLinks. */
   BitSet getUnroutedLinks() {
     BitSet links = unroutedLinks;
     if (links == null) {
       links = new BitSet();
-      BitSet routed = getRoutedLinks();
       int count = topology.getDirectedLinkCount();
-      for (int link = routed.nextClearBit(0); link < count; link = routed.nextClearBit(link + 1)) {
-        if (!topology.isHostLink(link >> 1) && !routed.get(topology.getBundles().getLeader(link))) {
+      for (int link = routedLinks.nextClearBit(0); link < count; link = routedLinks.nextClearBit(link + 1)) {
+        if (!topology.isHostLink(link >> 1) && !routedLinks.get(topology.getBundles().getLeader(link))) {
           links.set(link >> 1);
         }
       }
@@ -56,15 +56,7 @@ final class UsedLinks {
 
   /** Returns the links that are a next hop toward some host. */
   BitSet getRoutedLinks() {
-    BitSet links = routedLinks;
-    if (links == null) {
-      links = new BitSet(topology.getDirectedLinkCount());
-      for (DeviceTable table : tables) {
-        table.addRoutedLinks(links);
-      }
-      routedLinks = links;
-    }
-    return links;
+    return routedLinks;
   }
 
   /** Returns the links that are on a path between two hosts. */

@@ -36,6 +36,10 @@ final class ViewCompiler {
   private final boolean hasCrc32Switch;
   private final EcmpHash[] usableHashes;
   private final MemberSet[] lagMembers;
+
+  /** The next hops of all present tables. A switch sets only its own links. */
+  private final BitSet routedLinks = new BitSet();
+
   private DestinationClasses classes;
   private CoverageIndex coverages;
   private FlatTablesBuilder flatBuilder;
@@ -116,6 +120,7 @@ final class ViewCompiler {
               topology, /* isPerHost= */ true, findDividingPrefixes(fromMs, toMs));
       coverages = new CoverageIndex(classes);
       usedLinks = null;
+      routedLinks.clear();
       Arrays.setAll(switches, device -> new CompiledSwitch(switches[device].slot));
       maxFlatSizeBytes = 0;
     }
@@ -140,7 +145,7 @@ final class ViewCompiler {
       digests.writeLong(switches[device].digest + (verifiedSwitches.get(device) ? 1 : 0));
     }
     if (usedLinks == null || hasNewLatestGroups) {
-      usedLinks = new UsedLinks(topology, classes, tables);
+      usedLinks = new UsedLinks(topology, classes, tables, (BitSet) routedLinks.clone());
     }
     return new RoutingView(
         topology,
@@ -196,6 +201,8 @@ final class ViewCompiler {
     if (digest != compiled.digest) {
       DeviceTable table = compiled.knownTable.maskSpans(unknownSpans);
       compiled.hasNewLatestGroups |= table.unknownUntilMs != compiled.table.unknownUntilMs;
+      compiled.table.setRoutedLinks(routedLinks, /* isRouted= */ false);
+      table.setRoutedLinks(routedLinks, /* isRouted= */ true);
       compiled.digest = digest;
       compiled.table = table;
       if (flatBuilder.getSizeBytes() < maxFlatSizeBytes) {
