@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * each change that is reverted.
  */
 final class DeviceTableCompiler {
-  /** Each range is searched for in all changes of the span, so more are compiled as one. */
-  private static final int MAX_RANGE_COUNT = 16;
+  /** Each range reads all groups and changes. Above this many reads, the ranges become one. */
+  private static final long MAX_READ_COUNT = 1 << 14;
 
   private final Topology topology;
   private final CoverageIndex coverages;
@@ -53,7 +53,15 @@ final class DeviceTableCompiler {
 
   /** Returns null if routes differ within a destination class, so that finer classes are needed. */
   @Nullable DeviceTable compileTable() {
-    return compileRanges(DeviceTable.EMPTY, new int[] {0, coverages.getClasses().size()});
+    int[] allClasses = {0, coverages.getClasses().size()};
+    int[] changedClasses = findAffectedClasses(changes);
+    if (changedClasses.length == 0 || Arrays.equals(changedClasses, allClasses)) {
+      return compileRanges(DeviceTable.EMPTY, allClasses);
+    }
+    // A change is much cheaper to revert in the routes of its own range than in the whole table.
+    DeviceTable latest =
+        new DeviceTableCompiler(topology, coverages, device, finalTable, List.of()).compileTable();
+    return latest == null ? null : compileRanges(latest, changedClasses);
   }
 
   /**
@@ -62,15 +70,19 @@ final class DeviceTableCompiler {
    * @param movedChanges the changes that are in one of the spans but not in the other
    */
   @Nullable DeviceTable patchTable(DeviceTable previous, List<RouteChange> movedChanges) {
+    return compileRanges(previous, findAffectedClasses(movedChanges));
+  }
+
+  private int[] findAffectedClasses(List<RouteChange> selectedChanges) {
     List<Coverage> affected = new ArrayList<>();
-    movedChanges.forEach(change -> affected.add(coverages.findCoverage(change.prefixes())));
+    selectedChanges.forEach(change -> affected.add(coverages.findCoverage(change.prefixes())));
     affected.sort(Comparator.comparingInt(Coverage::start));
     IntArrayList bounds = new IntArrayList();
     affected.forEach(range -> ClassRanges.appendRange(bounds, range.start(), range.end()));
-    if (bounds.size() > 2 * MAX_RANGE_COUNT) {
+    if (bounds.size() / 2L * (finalTable.getValueCount() + changes.size()) > MAX_READ_COUNT) {
       bounds.removeElements(1, bounds.size() - 1);
     }
-    return compileRanges(previous, bounds.toIntArray());
+    return bounds.toIntArray();
   }
 
   /** {@code bounds} has the form of {@link ClassRanges#bounds}. */

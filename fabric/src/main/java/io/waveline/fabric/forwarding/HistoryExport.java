@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Writes the retained part of a routing history as a route feed that gives the same views. */
@@ -84,10 +83,7 @@ public final class HistoryExport {
   private void writeState(RouteSlot slot, long timeMs, boolean isUnknown, RouteFeedWriter writer)
       throws IOException {
     writer.writeSnapshot(
-        timeMs,
-        slot.deviceName,
-        listRoutes(slot, timeMs),
-        slot.verifiedSpans.contains(timeMs));
+        timeMs, slot.deviceName, listRoutes(slot, timeMs), slot.verifiedSpans.contains(timeMs));
     if (isUnknown) {
       writer.writeUnknown(timeMs, slot.deviceName);
     }

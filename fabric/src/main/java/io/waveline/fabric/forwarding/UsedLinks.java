@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The directed links that the routes at the end of a view use; a bundle is represented by its
- * leader. It is shared by all views with the same routes at their
- * end. Thread-safe.
+ * leader. It is shared by all views with the same routes at their end. Thread-safe.
  */
 final class UsedLinks {
   private final Topology topology;
@@ -24,7 +23,8 @@ final class UsedLinks {
   private volatile @Nullable BitSet unroutedLinks;
   private @Nullable BitSet carryingLinks;
 
-  UsedLinks(Topology topology, DestinationClasses classes, DeviceTable[] tables, BitSet routedLinks) {
+  UsedLinks(
+      Topology topology, DestinationClasses classes, DeviceTable[] tables, BitSet routedLinks) {
     this.routedLinks = routedLinks;
     this.topology = topology;
     this.classes = classes;
@@ -44,8 +44,11 @@ final class UsedLinks {
     if (links == null) {
       links = new BitSet();
       int count = topology.getDirectedLinkCount();
-      for (int link = routedLinks.nextClearBit(0); link < count; link = routedLinks.nextClearBit(link + 1)) {
-        if (!topology.isHostLink(link >> 1) && !routedLinks.get(topology.getBundles().getLeader(link))) {
+      for (int link = routedLinks.nextClearBit(0);
+          link < count;
+          link = routedLinks.nextClearBit(link + 1)) {
+        if (!topology.isHostLink(link >> 1)
+            && !routedLinks.get(topology.getBundles().getLeader(link))) {
           links.set(link >> 1);
         }
       }
