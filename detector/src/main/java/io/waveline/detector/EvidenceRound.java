@@ -8,6 +8,7 @@ import io.waveline.detector.diagnostics.LinkReport;
 import io.waveline.detector.diagnostics.LossResponse;
 import io.waveline.detector.drains.DrainWindow;
 import io.waveline.detector.drains.LoadPass;
+import io.waveline.detector.drains.LoadReplies;
 import io.waveline.detector.inference.Inference;
 import io.waveline.detector.inference.Reports;
 import io.waveline.detector.lifecycle.Lifecycle;
@@ -136,6 +137,8 @@ final class EvidenceRound implements DetectorRound {
       EvidenceSummary summary, SwitchSummary switches, List<LinkReply> replies) {
     Topology topology = counted.getTopology();
     Watchlist watchlist = state.watchlist();
+    LoadReplies loadReplies =
+        new LoadReplies(observation, EvidenceReply.merge(replies).listReplies(LoadPass.INDEX));
     state.hashes().fitModels(switches.labels(), topology);
     observation.counts().setDeferredCounts(query.links(), summary.getDeferredCounts());
     WindowLearner learner = new WindowLearner(scope, counted, observation, query, summary);
@@ -174,7 +177,7 @@ final class EvidenceRound implements DetectorRound {
                     lifecycle,
                     watchlist,
                     WorkingPorts.findUpLinks(switches.ports()),
-                    EvidenceReply.merge(replies).listReplies(LoadPass.INDEX)),
+                    loadReplies),
                 view.links());
     return new ConcludedWindow(
         detection, learner.learnWindow(inference, lifecycle, candidateLinks, view.capacities()));

@@ -81,9 +81,10 @@ public final class DrainAssessor {
       lostLinks.or(reservedLinks);
       unavailableLinks.or(absentLinks);
       outages = new Outages(absentLinks, lostLinks, unavailableLinks);
+      PathGraph graph = new PathGraph(topology, unavailableLinks, budget);
       paths =
           Arrays.stream(listExclusions(outages))
-              .map(isExcluded -> new UpDownPaths(topology, isExcluded, budget))
+              .map(isExcluded -> new UpDownPaths(graph, isExcluded, budget))
               .toArray(UpDownPaths[]::new);
     }
 
@@ -149,13 +150,11 @@ public final class DrainAssessor {
     budget.spendOperations(
         2L * LINK_VISIT_COST * (topology.getLinkCount() - topology.getHostLinkCount())
             + (long) OperationBudget.LOAD_UPDATE_COST * unavailableLinks.cardinality());
-    BitSet links = new BitSet();
-    for (int link = topology.getHostLinkCount(); link < topology.getLinkCount(); link++) {
-      if (!routing.isRouted(2 * link)
-          || !routing.isRouted(2 * link + 1)
-          || states.isOutOfService().test(link)) {
-        links.set(link);
-      }
+    BitSet links = routing.findUnroutedLinks();
+    if (!topology.getBundles().isEmpty()) {
+      IntStream.range(topology.getHostLinkCount(), topology.getLinkCount())
+          .filter(states.isOutOfService())
+          .forEach(links::set);
     }
     unavailableLinks.stream()
         .takeWhile(topology::isHostLink)

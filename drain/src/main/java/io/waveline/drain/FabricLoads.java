@@ -1,5 +1,8 @@
 package io.waveline.drain;
 
+import io.waveline.fabric.Topology;
+import java.util.stream.IntStream;
+
 /** The loads of one window. A utilization is a share of the link's speed. */
 public interface FabricLoads {
   double getSpeedGbps(int link);
@@ -12,6 +15,14 @@ public interface FabricLoads {
   /** Is at least the baseline, which is only an estimate for a link whose load is not known. */
   default double boundBaselineUtilization(int directedLink) {
     return getBaselineUtilization(directedLink);
+  }
+
+  /**
+   * Returns, in ascending order, at least the directed links between switches whose {@link
+   * #boundBaselineUtilization} exceeds {@code limit}.
+   */
+  default IntStream listLoadedLinks(Topology topology, double limit) {
+    return IntStream.range(2 * topology.getHostLinkCount(), topology.getDirectedLinkCount());
   }
 
   /** Returns whether the detector attributes slow flows of {@code link} to its load. */

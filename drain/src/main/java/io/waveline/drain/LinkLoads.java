@@ -3,6 +3,7 @@ package io.waveline.drain;
 import static io.waveline.drain.OperationBudget.LINK_VISIT_COST;
 import static io.waveline.drain.OperationBudget.LOAD_UPDATE_COST;
 
+import io.waveline.fabric.Bundles;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
@@ -147,7 +148,8 @@ final class LinkLoads {
       int firstLink = 2 * topology.getHostLinkCount();
       budget.spendOperations(4L * LINK_VISIT_COST * (topology.getDirectedLinkCount() - firstLink));
       busyLinks =
-          IntStream.range(firstLink, topology.getDirectedLinkCount())
+          measurements
+              .listLoadedLinks(topology, roundedLimit / findMaxBundleSize())
               .filter(link -> isBusy(link, roundedLimit))
               .toArray();
       busyLimit = roundedLimit;
@@ -156,11 +158,19 @@ final class LinkLoads {
     return Arrays.stream(busyLinks).filter(link -> isBusy(link, limit));
   }
 
+  private int findMaxBundleSize() {
+    Bundles bundles = topology.getBundles();
+    return IntStream.range(0, bundles.size())
+        .map(bundle -> bundles.getMembers(bundle).length)
+        .max()
+        .orElse(1);
+  }
+
   private boolean isBusy(int link, double limit) {
-    return routing.isRouted(link)
-        && measurements.boundBaselineUtilization(link)
+    return measurements.boundBaselineUtilization(link)
                 * topology.getBundles().expandLink(link).length
-            > limit;
+            > limit
+        && routing.isRouted(link);
   }
 
   /**

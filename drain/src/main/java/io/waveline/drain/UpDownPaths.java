@@ -6,6 +6,9 @@ import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.OptionalInt;
@@ -17,15 +20,20 @@ import java.util.function.IntPredicate;
  * within a tier. What each switch reaches is computed once, so a drain costs only its own ports.
  */
 final class UpDownPaths {
+  private final PathGraph graph;
   private final Topology topology;
   private final IntPredicate isExcluded;
   private final OperationBudget budget;
 
-  /** By twice the switch, plus 1 if the paths may go up: the racks that it reaches. */
+  /**
+   * By twice the switch, plus 1 if the paths may go up: the indexes of the racks that it reaches.
+   */
   private final Int2ObjectMap<BitSet> racksBySwitch = new Int2ObjectOpenHashMap<>();
 
-  UpDownPaths(Topology topology, IntPredicate isExcluded, OperationBudget budget) {
-    this.topology = topology;
+  /** {@code isExcluded} selects only unavailable links of {@code graph}. */
+  UpDownPaths(PathGraph graph, IntPredicate isExcluded, OperationBudget budget) {
+    this.graph = graph;
+    topology = graph.topology;
     this.isExcluded = isExcluded;
     this.budget = budget;
   }
@@ -49,11 +57,11 @@ final class UpDownPaths {
     boolean mayCrossLink =
         topology.getTier(source) == topology.getTier(target)
             && !(isExcluded.test(link) && Arrays.stream(cables).allMatch(isExcluded));
-    UpDownPaths paths = mayCrossLink ? new UpDownPaths(topology, isRemoved, budget) : this;
+    UpDownPaths paths = mayCrossLink ? new UpDownPaths(graph, isRemoved, budget) : this;
     BitSet lostRacks =
         paths.searchRacks(source, true, isLocallyExcluded.and(other -> other != link));
     lostRacks.andNot(paths.searchRacks(source, true, isRemoved));
-    return lostRacks.stream().findFirst();
+    return lostRacks.stream().map(graph::getRack).findFirst();
   }
 
   private BitSet getRacks(int device, boolean mayAscend) {
@@ -70,27 +78,27 @@ final class UpDownPaths {
   private BitSet searchRacks(int start, boolean mayAscend, IntPredicate isSkipped) {
     int startTier = topology.getTier(start);
     BitSet racks = new BitSet();
-    BitSet visitedDevices = new BitSet();
-    visitedDevices.set(start);
+    IntSet visitedDevices = IntOpenHashSet.of(start);
     IntArrayList queue = IntArrayList.of(start);
     for (int head = 0; head < queue.size(); head++) {
       int device = queue.getInt(head);
       int tier = topology.getTier(device);
-      if (tier == 1) {
-        racks.set(device);
+      if (tier == 1 && graph.findRackIndex(device) >= 0) {
+        racks.set(graph.findRackIndex(device));
       }
-      budget.spendOperations((long) LINK_VISIT_COST * topology.getPortCount(device));
-      for (int port = 0; port < topology.getPortCount(device); port++) {
-        int egress = topology.getEgressLink(device, port);
+      boolean isDescending = !mayAscend || tier != startTier;
+      IntList links =
+          tier == 1 && isDescending ? graph.listRackLinks(device) : graph.listLinks(device);
+      budget.spendOperations(LINK_VISIT_COST * (1L + links.size()));
+      for (int index = 0; index < links.size(); index++) {
+        int egress = links.getInt(index);
         int neighbor = topology.getTargetDevice(egress);
         int neighborTier = topology.getTier(neighbor);
-        if (topology.isHost(neighbor)
-            || (neighborTier > tier && !(mayAscend && tier == startTier))
-            || visitedDevices.get(neighbor)
-            || isSkipped.test(egress >> 1)) {
+        if ((neighborTier > tier && isDescending)
+            || isSkipped.test(egress >> 1)
+            || !visitedDevices.add(neighbor)) {
           continue;
         }
-        visitedDevices.set(neighbor);
         if (neighborTier == tier || (neighborTier == 1 && tier > 1)) {
           queue.add(neighbor);
         } else {

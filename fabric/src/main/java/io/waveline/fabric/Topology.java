@@ -358,17 +358,27 @@ public final class Topology {
    */
   public int[] listRedundantLinks(int link) {
     if (isMultihomedLink(link)) {
-      return listLinks(getSourceDevice(2 * link)).sorted().toArray();
+      int host = getSourceDevice(2 * link);
+      int[] links = new int[getPortCount(host)];
+      Arrays.setAll(links, port -> getEgressLink(host, port) >> 1);
+      Arrays.sort(links);
+      return links;
     }
-    if (!isRedundantLink(link)) {
-      return new int[] {link};
+    int[] forward = bundles.expandLink(2 * link);
+    int[] backward = bundles.expandLink(2 * link + 1);
+    int[] links = new int[forward.length + backward.length];
+    for (int index = 0; index < links.length; index++) {
+      links[index] =
+          (index < forward.length ? forward[index] : backward[index - forward.length]) >> 1;
     }
-    return IntStream.of(2 * link, 2 * link + 1)
-        .flatMap(end -> Arrays.stream(bundles.expandLink(end)))
-        .map(member -> member >> 1)
-        .sorted()
-        .distinct()
-        .toArray();
+    Arrays.sort(links);
+    int count = 1;
+    for (int other : links) {
+      if (other != links[count - 1]) {
+        links[count++] = other;
+      }
+    }
+    return Arrays.copyOf(links, count);
   }
 
   /** Returns whether {@link #listRedundantLinks} has other links than {@code link}. */

@@ -19,10 +19,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What the advice or the requests of one window are assessed on. Most windows assess nothing, so
- * the partitions' replies are decoded on first use.
- */
+/** What the advice or the requests of one window are assessed on. */
 public final class AssessmentInputs {
   /** A cable without records that has harmed flows within this many windows is a blackhole. */
   private static final int MIN_QUIET_WINDOW_COUNT = 4;
@@ -72,9 +69,8 @@ public final class AssessmentInputs {
 
   FabricLoads getLoads() {
     if (loads == null) {
-      loads =
-          new DrainLoads(
-              window.observation(), window.loadReplies(), congestedLinks, includesRequestedRows);
+      loads = window.loadReplies().decodeLoads(includesRequestedRows);
+      loads.addCongestedLinks(congestedLinks);
     }
     return loads;
   }

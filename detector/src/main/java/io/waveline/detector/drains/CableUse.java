@@ -37,11 +37,13 @@ public final class CableUse {
 
   /** Requires a redundant {@code link}, which is out of service if either direction is idle. */
   private Service observeService(int link) {
+    int[] cables = topology.listRedundantLinks(link);
     boolean isUsed = false;
     for (int direction = 0; direction < 2; direction++) {
-      if (hasRecords(link, direction)) {
+      long maxCount = findMaxCount(cables, direction);
+      if ((double) recordCounts[2 * link + direction] > MAX_IDLE_SHARE * (double) maxCount) {
         isUsed = true;
-      } else if (findMaxCount(link, direction) >= MIN_ACTIVE_COUNT) {
+      } else if (maxCount >= MIN_ACTIVE_COUNT) {
         return Service.OUT_OF_SERVICE;
       }
     }
@@ -59,7 +61,8 @@ public final class CableUse {
     if (upLinks.get(link) || observeService(link) == Service.IN_SERVICE) {
       return Proof.CABLE;
     }
-    return findMaxCount(link, 0) + findMaxCount(link, 1) == 0 && isUsedBundle(link, hasLoad)
+    int[] cables = topology.listRedundantLinks(link);
+    return findMaxCount(cables, 0) + findMaxCount(cables, 1) == 0 && isUsedBundle(link, hasLoad)
         ? Proof.BUNDLE
         : Proof.NONE;
   }
@@ -75,14 +78,9 @@ public final class CableUse {
         .allMatch(cable -> topology.getTargetDevice(2 * cable) == upperSwitch);
   }
 
-  private boolean hasRecords(int link, int direction) {
-    return (double) recordCounts[2 * link + direction]
-        > MAX_IDLE_SHARE * (double) findMaxCount(link, direction);
-  }
-
-  private long findMaxCount(int link, int direction) {
+  private long findMaxCount(int[] cables, int direction) {
     long maxCount = 0;
-    for (int cable : topology.listRedundantLinks(link)) {
+    for (int cable : cables) {
       maxCount = Math.max(maxCount, recordCounts[2 * cable + direction]);
     }
     return maxCount;

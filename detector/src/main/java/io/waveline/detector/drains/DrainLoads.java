@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The loads that the partitions have sent. A rack uplink without a row has the mean of its pod's
@@ -30,7 +31,7 @@ import java.util.function.Function;
 final class DrainLoads implements FabricLoads {
   private final RoutingView routing;
   private final Topology topology;
-  private final BitSet congestedLinks;
+  private final BitSet congestedLinks = new BitSet();
   private final UnobservedLoad unobserved;
   private final PodLoads[] podBySwitch;
 
@@ -41,12 +42,7 @@ final class DrainLoads implements FabricLoads {
   private final List<Row> rows = new ArrayList<>();
 
   /** {@code replies} are those of the {@link LoadPass}, in partition order. */
-  DrainLoads(
-      Observation observation,
-      List<byte[]> replies,
-      BitSet congestedLinks,
-      boolean includesRequestedRows) {
-    this.congestedLinks = congestedLinks;
+  DrainLoads(Observation observation, List<byte[]> replies, boolean includesRequestedRows) {
     routing = observation.context().routing();
     topology = routing.getTopology();
     List<PodLoads> pods = new ArrayList<>();
@@ -70,6 +66,11 @@ final class DrainLoads implements FabricLoads {
         pod.requestedRows().forEach(row -> addRow(row, rackLoads, upperLoads));
       }
     }
+  }
+
+  /** Inference finds these links while the loads are decoded. */
+  void addCongestedLinks(BitSet links) {
+    congestedLinks.or(links);
   }
 
   /** Returns the load of the latest window, and then the baseline. */
@@ -145,6 +146,23 @@ final class DrainLoads implements FabricLoads {
   @Override
   public double boundBaselineUtilization(int directedLink) {
     return getUtilization(directedLink, BASELINE, true);
+  }
+
+  @Override
+  public IntStream listLoadedLinks(Topology fabric, double limit) {
+    BitSet links = new BitSet();
+    for (LinkRange range : PartitionLayout.of(fabric).getPods()) {
+      float[] maxima = podBySwitch[range.switches().start()].maxUtilizations();
+      if (Math.max(maxima[BASELINE], maxima[BASELINE + 1]) > limit) {
+        links.set(2 * range.switchLinks().start(), 2 * range.switchLinks().end());
+      }
+    }
+    for (Row row : rows) {
+      for (int direction = 0; direction < 2 && !fabric.isHostLink(row.link()); direction++) {
+        links.set(2 * row.link() + direction, row.utilizations()[BASELINE + direction] > limit);
+      }
+    }
+    return links.stream();
   }
 
   @Override

@@ -5,13 +5,11 @@ import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.CounterMap;
 import java.util.BitSet;
-import java.util.List;
 
 /**
  * A window after its inference, as drains read it.
  *
  * @param upLinks the links whose port counters of this window show a working port
- * @param loadReplies those of the {@link LoadPass}, in partition order
  */
 public record DrainWindow(
     Observation observation,
@@ -19,4 +17,4 @@ public record DrainWindow(
     Lifecycle lifecycle,
     Watchlist watchlist,
     BitSet upLinks,
-    List<byte[]> loadReplies) {}
+    LoadReplies loadReplies) {}
