@@ -173,42 +173,45 @@ final class HopCounters {
   }
 
   /**
-   * Adds the fields of the first {@code count} of {@code hops}, which must have no carries, times
-   * their weights to the rows of {@code columns} with the same index.
+   * Adds the fields of the layer's hops, which must have no carries, times their weights to the
+   * rows of {@code columns}, and returns the mask of the columns that it has added to.
    *
-   * @param squares by role and row: gets the scored records times {@code squaredWeights}
+   * @param squares by role and row: gets the scored records times the squared weights
    */
-  void addWeightedRows(
-      int[] hops,
-      long[] weights,
-      long[] squaredWeights,
-      int count,
-      long[][] columns,
-      long[][] squares) {
+  int addWeightedRows(BundleShares.Layer layer, long[][] columns, long[][] squares) {
+    int columnMask = 0;
     for (int word = 0; word < WORD_COUNT; word++) {
       long[] values = blockWords[word];
-      long bits = 0;
-      for (int row = 0; row < count; row++) {
-        values[row] = words[hops[row] * WORD_COUNT + word] & -weights[row] >> 63;
-        bits |= values[row];
+      long bits = gatherWords(layer, word, values);
+      if (bits == 0) {
+        continue;
       }
       for (Column column : COLUMNS) {
         if (column.word == word && column.field.unpackValue(bits) != 0) {
-          addProducts(values, column.field, weights, count, columns[column.index]);
+          addProducts(values, column.field, layer.weights(), 1, columns[column.index]);
+          columnMask |= 1 << column.index;
         }
       }
-      if (word != LOAD_WORD && bits != 0) {
-        long[] scoredColumn = columns[word == DATA_WORD ? LinkRows.SCORED : LinkRows.ACK_SCORED];
-        long[] squaresColumn = squares[word / ACK_WORD];
-        for (int row = 0; row < count; row++) {
-          long unscoredCount = HopIncrements.UNSCORED.unpackValue(values[row]);
-          scoredColumn[row] -= weights[row] * unscoredCount;
-          squaresColumn[row] +=
-              squaredWeights[row]
-                  * (HopIncrements.RECORDS.unpackValue(values[row]) - unscoredCount);
-        }
+      if (word != LOAD_WORD) {
+        int scoredColumn = word == DATA_WORD ? LinkRows.SCORED : LinkRows.ACK_SCORED;
+        long[] roleSquares = squares[word / ACK_WORD];
+        addProducts(values, HopIncrements.UNSCORED, layer.weights(), -1, columns[scoredColumn]);
+        addProducts(values, HopIncrements.RECORDS, layer.squaredWeights(), 1, roleSquares);
+        addProducts(values, HopIncrements.UNSCORED, layer.squaredWeights(), -1, roleSquares);
+        columnMask |= 1 << scoredColumn;
       }
     }
+    return columnMask;
+  }
+
+  /** Returns the bits that any of {@code values} has. */
+  private long gatherWords(BundleShares.Layer layer, int word, long[] values) {
+    long bits = 0;
+    for (int row = 0; row < BLOCK_ROWS; row++) {
+      values[row] = words[layer.hops()[row] * WORD_COUNT + word] & (-layer.weights()[row] >> 63);
+      bits |= values[row];
+    }
+    return bits;
   }
 
   void clearHops(int firstHop, int endHop) {
@@ -216,9 +219,9 @@ final class HopCounters {
   }
 
   private static void addProducts(
-      long[] words, PackedField field, long[] weights, int count, long[] sums) {
-    for (int row = 0; row < count; row++) {
-      sums[row] += weights[row] * field.unpackValue(words[row]);
+      long[] words, PackedField field, long[] weights, long sign, long[] sums) {
+    for (int row = 0; row < BLOCK_ROWS; row++) {
+      sums[row] += sign * weights[row] * field.unpackValue(words[row]);
     }
   }
 

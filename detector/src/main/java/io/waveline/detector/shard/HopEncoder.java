@@ -22,24 +22,23 @@ final class HopEncoder {
   /** The columns of a block of weighted rows are followed by the squares of data and of ACKs. */
   private static final int SPREAD_COLUMN_COUNT = COLUMN_COUNT + 2;
 
+  private static final int SQUARED_COLUMNS = 1 << LinkRows.SCORED | 1 << LinkRows.ACK_SCORED;
+
+  private final Topology topology;
   private final HopCounters counters;
   private final Tracer tracer;
   private final FixedBundles fixed;
   private final int directedLinkCount;
-  private final int firstUncertainLink;
   private final long[][] columns = new long[COLUMN_COUNT][BLOCK_ROWS];
   private final long[][] squareColumns = new long[COLUMN_COUNT][BLOCK_ROWS];
 
+  /** By role: its column of {@link #squareColumns}. */
+  private final long[][] squares = {
+    squareColumns[LinkRows.SCORED], squareColumns[LinkRows.ACK_SCORED]
+  };
+
   private final long[] rowBits = new long[BLOCK_ROWS];
-
-  // By position among a link's fixed bundles, and by row of a block.
-  private final int[][] hops = new int[FixedBundles.MAX_COUNT_PER_LINK][BLOCK_ROWS];
-  private final long[][] weights = new long[FixedBundles.MAX_COUNT_PER_LINK][BLOCK_ROWS];
-  private final long[][] squaredWeights = new long[FixedBundles.MAX_COUNT_PER_LINK][BLOCK_ROWS];
-
-  // By position among one link's fixed bundles.
-  private final int[] linkHops = new int[FixedBundles.MAX_COUNT_PER_LINK];
-  private final float[] linkProbabilities = new float[FixedBundles.MAX_COUNT_PER_LINK];
+  private final int[] usedRows = new int[BLOCK_ROWS];
 
   /** By first link of a block: the shares of {@link #spreadBundle}, by row and then by column. */
   private final Int2ObjectOpenHashMap<long[]> spreadBlocks = new Int2ObjectOpenHashMap<>();
@@ -49,7 +48,7 @@ final class HopEncoder {
     this.tracer = tracer;
     fixed = tracer.getFixedBundles();
     directedLinkCount = topology.getDirectedLinkCount();
-    firstUncertainLink = topology.hasMultihomedHosts() ? 0 : 2 * topology.getHostLinkCount();
+    this.topology = topology;
   }
 
   /** Moves the counts into a summary, so that a later one has only what was added since. */
@@ -63,14 +62,9 @@ final class HopEncoder {
     }
     LinkRows weightedRows = new LinkRows();
     LinkRows squaredRows = new LinkRows();
-    for (int firstLink = firstUncertainLink & -BLOCK_ROWS;
-        firstLink < directedLinkCount && tracer.getBundleCount() > 0;
-        firstLink += BLOCK_ROWS) {
-      gatherBlock(firstLink);
-      moveBlock(firstLink, columns, weightedRows);
-      moveBlock(firstLink, squareColumns, squaredRows);
+    if (tracer.getBundleCount() > 0) {
+      encodeBundleRows(weightedRows, squaredRows);
     }
-    counters.clearHops(directedLinkCount, fixed.getEndHop());
     return new CountSummary(
         statistics,
         histograms,
@@ -79,12 +73,14 @@ final class HopEncoder {
         squaredRows.toByteArray());
   }
 
-  static int getWeight(float probability) {
-    return Math.clamp(Math.round(probability * LinkRows.FULL_WEIGHT), 1, LinkRows.FULL_WEIGHT - 1);
-  }
-
-  private static int squareWeight(int weight) {
-    return (weight * weight + LinkRows.FULL_WEIGHT - 1) / LinkRows.FULL_WEIGHT;
+  private void encodeBundleRows(LinkRows weightedRows, LinkRows squaredRows) {
+    BundleShares shares = BundleShares.of(topology);
+    for (int firstLink = 0; firstLink < directedLinkCount; firstLink += BLOCK_ROWS) {
+      int columnMask = gatherBlock(firstLink, shares);
+      moveBlock(firstLink, columns, columnMask, weightedRows);
+      moveBlock(firstLink, squareColumns, columnMask & SQUARED_COLUMNS, squaredRows);
+    }
+    counters.clearHops(directedLinkCount, fixed.getEndHop());
   }
 
   private byte[] encodeExactRows() {
@@ -108,21 +104,25 @@ final class HopEncoder {
           spreadBlocks.computeIfAbsent(
               link & -BLOCK_ROWS, _ -> new long[BLOCK_ROWS * SPREAD_COLUMN_COUNT]);
       int offset = link % BLOCK_ROWS * SPREAD_COLUMN_COUNT;
-      int weight = getWeight(bundle.probabilities()[member]);
+      long weight = BundleShares.computeWeight(bundle.probabilities()[member]);
       for (int column = 0; column < COLUMN_COUNT; column++) {
         block[offset + column] += weight * columns[column][0];
       }
-      block[offset + COLUMN_COUNT] += squareWeight(weight) * columns[LinkRows.SCORED][0];
-      block[offset + COLUMN_COUNT + 1] += squareWeight(weight) * columns[LinkRows.ACK_SCORED][0];
+      block[offset + COLUMN_COUNT] +=
+          BundleShares.squareWeight(weight) * columns[LinkRows.SCORED][0];
+      block[offset + COLUMN_COUNT + 1] +=
+          BundleShares.squareWeight(weight) * columns[LinkRows.ACK_SCORED][0];
     }
     for (long[] column : columns) {
       column[0] = 0;
     }
   }
 
-  /** Fills {@link #columns} and {@link #squareColumns} with all rows of one block. */
-  private void gatherBlock(int firstLink) {
-    long[][] squares = {squareColumns[LinkRows.SCORED], squareColumns[LinkRows.ACK_SCORED]};
+  /**
+   * Fills {@link #columns} and {@link #squares} with all rows of one block, and returns the mask of
+   * the columns that may have a count.
+   */
+  private int gatherBlock(int firstLink, BundleShares shares) {
     long[] block = spreadBlocks.remove(firstLink);
     for (int column = 0; block != null && column < SPREAD_COLUMN_COUNT; column++) {
       long[] values = column < COLUMN_COUNT ? columns[column] : squares[column - COLUMN_COUNT];
@@ -130,68 +130,46 @@ final class HopEncoder {
         values[row] = block[row * SPREAD_COLUMN_COUNT + column];
       }
     }
-    int rowCount = Math.min(BLOCK_ROWS, directedLinkCount - firstLink);
-    int maxCount =
-        fixed.getEndHop() > directedLinkCount ? listFixedBundles(firstLink, rowCount) : 0;
-    for (int index = 0; index < maxCount; index++) {
-      counters.addWeightedRows(
-          hops[index], weights[index], squaredWeights[index], rowCount, columns, squares);
-      Arrays.fill(weights[index], 0);
+    int columnMask = block == null ? 0 : (1 << COLUMN_COUNT) - 1;
+    for (BundleShares.Layer layer : shares.getLayers(firstLink)) {
+      columnMask |= counters.addWeightedRows(layer, columns, squares);
     }
+    return columnMask;
   }
 
-  /** Fills {@link #hops} and their weights, and returns the most bundles that a link has. */
-  private int listFixedBundles(int firstLink, int rowCount) {
-    int maxCount = 0;
-    float probability = 0;
-    int weight = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int count = fixed.listBundles(firstLink + row, linkHops, linkProbabilities);
-      for (int index = 0; index < count; index++) {
-        // Neighboring links nearly always have equal probabilities.
-        if (linkProbabilities[index] != probability) {
-          probability = linkProbabilities[index];
-          weight = getWeight(probability);
-        }
-        hops[index][row] = linkHops[index];
-        weights[index][row] = weight;
-        squaredWeights[index][row] = squareWeight(weight);
-      }
-      maxCount = Math.max(maxCount, count);
+  /**
+   * Appends the rows of {@code blockColumns} that have a count, and clears them. The columns
+   * outside {@code columnMask} must be empty.
+   */
+  private void moveBlock(int firstLink, long[][] blockColumns, int columnMask, LinkRows rows) {
+    if (columnMask == 0) {
+      return;
     }
-    return maxCount;
-  }
-
-  /** Appends the rows of {@code blockColumns} that have a count, and clears them. */
-  private void moveBlock(int firstLink, long[][] blockColumns, LinkRows rows) {
     Arrays.fill(rowBits, 0);
-    for (long[] values : blockColumns) {
+    for (int mask = columnMask; mask != 0; mask &= mask - 1) {
+      long[] values = blockColumns[Integer.numberOfTrailingZeros(mask)];
       for (int row = 0; row < BLOCK_ROWS; row++) {
         rowBits[row] |= values[row];
       }
     }
     long rowMask = 0;
+    int rowCount = 0;
     for (int row = 0; row < BLOCK_ROWS; row++) {
-      rowMask |= -rowBits[row] >>> 63 << row;
+      long bit = -rowBits[row] >>> 63;
+      rowMask |= bit << row;
+      usedRows[rowCount] = row;
+      rowCount += (int) bit;
     }
-    if (rowMask == 0) {
-      return;
-    }
-    for (int column = 0; rowMask != -1 && column < COLUMN_COUNT; column++) {
-      compactRows(blockColumns[column], rowMask);
+    for (int mask = rowCount == BLOCK_ROWS ? 0 : columnMask; mask != 0; mask &= mask - 1) {
+      compactRows(blockColumns[Integer.numberOfTrailingZeros(mask)], rowCount);
     }
     rows.addBlock(firstLink, rowMask, blockColumns);
   }
 
-  private static void compactRows(long[] values, long rowMask) {
-    long bits = 0;
-    for (long value : values) {
-      bits |= value;
+  private void compactRows(long[] values, int rowCount) {
+    for (int index = 0; index < rowCount; index++) {
+      values[index] = values[usedRows[index]];
     }
-    int count = 0;
-    for (long rows = bits == 0 ? 0 : rowMask; rows != 0; rows &= rows - 1) {
-      values[count++] = values[Long.numberOfTrailingZeros(rows)];
-    }
-    Arrays.fill(values, count, bits == 0 ? 0 : BLOCK_ROWS, 0);
+    Arrays.fill(values, rowCount, BLOCK_ROWS, 0);
   }
 }

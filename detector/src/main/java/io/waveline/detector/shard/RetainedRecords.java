@@ -211,7 +211,7 @@ final class RetainedRecords {
         for (int member = 0; member < bundle.directedLinks().length; member++) {
           if (candidates.get(bundle.directedLinks()[member] >> 1)) {
             hops.add(ReportKeys.encodeHop(bundle.directedLinks()[member], role));
-            weights.add(HopEncoder.getWeight(bundle.probabilities()[member]));
+            weights.add(BundleShares.computeWeight(bundle.probabilities()[member]));
           }
         }
       }

@@ -87,7 +87,7 @@ final class ModelTableTest {
             function,
             random.nextInt(),
             new BitWindow(random.nextBoolean(), random.nextInt(8), random.nextInt(3, 7)),
-            Reduction.values()[random.nextInt(Reduction.values().length)]);
+            List.of(Reduction.values()).get(random.nextInt(Reduction.values().length)));
     int memberCount = random.nextInt(2, 9);
     return new GroupModel(
         selector,
