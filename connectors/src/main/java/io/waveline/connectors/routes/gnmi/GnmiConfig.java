@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.waveline.common.IpAddress;
 import io.waveline.runtime.Endpoint;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -112,9 +111,12 @@ public record GnmiConfig(
     return GnmiPaths.parsePath(requireNonNullElse(heartbeatPath, "/system/state/hostname"));
   }
 
-  /** Returns whether a subscription should ask for samples of {@link AftTree#SYNC_FLAG_PATH}. */
-  boolean samplesSyncFlag() {
-    return schema != Schema.SONIC && heartbeatPath == null;
+  /**
+   * Returns whether the subscription that follows {@code refusalCount} refused ones asks for samples
+   * of {@link AftTree#SYNC_FLAG_PATH}. Another path may have been refused, so attempts alternate.
+   */
+  boolean samplesSyncFlag(int refusalCount) {
+    return schema != Schema.SONIC && heartbeatPath == null && refusalCount % 2 == 0;
   }
 
   /** Returns by how much the heartbeat's interval exceeds its default for {@code timeoutS}. */
@@ -130,11 +132,10 @@ public record GnmiConfig(
     return Math.max(1, timeoutS / 3);
   }
 
-  Gnmi.SubscribeRequest createRequest(String switchName, int timeoutS, boolean samplesSyncFlag) {
+  Gnmi.SubscribeRequest createRequest(String switchName, int timeoutS, int refusalCount) {
     Gnmi.SubscriptionList.Builder list = createList(switchName);
     if (schema == Schema.SONIC) {
-      for (String table :
-          List.of(SonicMirror.ROUTE_TABLE, SonicMirror.GROUP_TABLE, SonicMirror.LAG_MEMBER_TABLE)) {
+      for (String table : SonicMirror.listTables(refusalCount)) {
         addSubscription(list, SonicTable.createPath(table))
             .setMode(Gnmi.SubscriptionMode.ON_CHANGE);
       }
@@ -145,7 +146,7 @@ public record GnmiConfig(
       if (!Boolean.FALSE.equals(readIfindexes)) {
         addSubscription(list, GnmiPaths.parsePath("/interfaces/interface[name=*]/state/ifindex"));
       }
-      if (samplesSyncFlag) {
+      if (samplesSyncFlag(refusalCount)) {
         addSample(list, addInstanceKey(AftTree.SYNC_FLAG_PATH), timeoutS);
       }
       if (hasHeartbeat()) {

@@ -48,7 +48,9 @@ final class GnmiSubscription {
   private @Nullable ActiveCall activeCall;
   private long retryDelayMs = MIN_RETRY_DELAY_MS;
   private boolean isClosed;
-  private boolean samplesSyncFlag;
+
+  /** Selects the paths of the next attempt. It is reset when a subscription has worked. */
+  private int refusalCount;
 
   GnmiSubscription(
       SwitchFeed feed,
@@ -63,7 +65,6 @@ final class GnmiSubscription {
     this.loop = loop;
     this.endpoint = endpoint;
     this.starts = starts;
-    samplesSyncFlag = config.samplesSyncFlag();
   }
 
   void queueCall() {
@@ -99,7 +100,7 @@ final class GnmiSubscription {
     var call = channel.getChannel().newCall(GnmiMethods.SUBSCRIBE, CallOptions.DEFAULT);
     activeCall = new ActiveCall(call, channel, headers, permit);
     call.start(activeCall, copyHeaders(headers));
-    call.sendMessage(config.createRequest(feed.getName(), loop.getTimeoutS(), samplesSyncFlag));
+    call.sendMessage(config.createRequest(feed.getName(), loop.getTimeoutS(), refusalCount));
     call.request(1);
   }
 
@@ -176,10 +177,11 @@ final class GnmiSubscription {
         mirror =
             config.schema() == GnmiConfig.Schema.SONIC
                 ? new SonicMirror(feed.openTable(), config.getNetworkInstance(), this::openPathCall)
-                : new AftTree(feed.openTable(), config, samplesSyncFlag);
+                : new AftTree(feed.openTable(), config, config.samplesSyncFlag(refusalCount));
       }
       if (response.getSyncResponse()) {
         hasSyncResponse = true;
+        refusalCount = 0;
         permit.release();
       }
       call.request(1);
@@ -217,10 +219,9 @@ final class GnmiSubscription {
       }
     }
 
-    /** The refused path may have been the flag's or another, so attempts alternate. */
     private void recordStatus(Status status) {
       if (!hasSyncResponse && REFUSAL_CODES.contains(status.getCode())) {
-        samplesSyncFlag = !samplesSyncFlag && config.samplesSyncFlag();
+        refusalCount++;
       }
     }
 

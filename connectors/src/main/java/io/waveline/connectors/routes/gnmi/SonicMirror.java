@@ -64,6 +64,19 @@ final class SonicMirror implements RouteMirror {
             new SonicTable(LAG_MEMBER_TABLE, new LagMemberListener(), subscriber));
   }
 
+  /**
+   * Returns the tables to subscribe to after {@code refusalCount} refusals. Releases before 202405
+   * refuse an empty table. The routes that need an omitted one are unknown.
+   */
+  static List<String> listTables(int refusalCount) {
+    return switch (refusalCount % 4) {
+      case 0 -> List.of(ROUTE_TABLE, GROUP_TABLE, LAG_MEMBER_TABLE);
+      case 1 -> List.of(ROUTE_TABLE, LAG_MEMBER_TABLE);
+      case 2 -> List.of(ROUTE_TABLE, GROUP_TABLE);
+      default -> List.of(ROUTE_TABLE);
+    };
+  }
+
   @Override
   public Progress applyNotification(Gnmi.Notification notification) {
     latestMs = Math.max(latestMs, TimeUnit.NANOSECONDS.toMillis(notification.getTimestamp()));

@@ -6,6 +6,7 @@ import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
 import io.waveline.common.Json;
 import java.io.IOException;
@@ -77,6 +78,9 @@ final class FakeSonicServer implements AutoCloseable {
   /** The sampled field. It is empty after the database has been flushed. */
   volatile String portCount = "32";
 
+  /** As in releases before 202405. */
+  volatile boolean refusesEmptyTables;
+
   private final Map<String, Map<String, Map<String, String>>> tables = new HashMap<>();
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
@@ -135,6 +139,16 @@ final class FakeSonicServer implements AutoCloseable {
       @Override
       public void onMessage(Gnmi.SubscribeRequest request) {
         synchronized (FakeSonicServer.this) {
+          if (refusesEmptyTables
+              && request.getSubscribe().getSubscriptionList().stream()
+                  .map(Gnmi.Subscription::getPath)
+                  .anyMatch(
+                      path ->
+                          path.getElemCount() == 1
+                              && getTable(path.getElem(0).getName()).isEmpty())) {
+            call.close(Status.NOT_FOUND, new Metadata());
+            return;
+          }
           for (Gnmi.Subscription requested : request.getSubscribe().getSubscriptionList()) {
             subscriptions.add(new Subscription(call, requested.getPath()));
             subscriptions.getLast().sendInitialValue();

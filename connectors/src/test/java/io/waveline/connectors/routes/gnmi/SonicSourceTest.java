@@ -125,6 +125,17 @@ final class SonicSourceTest {
   }
 
   @Test
+  void releaseThatRefusesEmptyTablesIsReadWithoutThem() throws Exception {
+    server.refusesEmptyTables = true;
+    server.replaceEntry(ROUTE_TABLE, RACK, Map.of("ifname", "PortChannel1"));
+    server.replaceEntry(LAG_MEMBER_TABLE, "PortChannel1:Ethernet3", Map.of("status", "enabled"));
+
+    startSource("");
+
+    feed.waitForRoutes(Map.of(RACK, "[100]"));
+  }
+
+  @Test
   void flushedDatabaseEndsTheSubscription() throws Exception {
     startWithRack();
 
