@@ -112,8 +112,9 @@ public record GnmiConfig(
   }
 
   /**
-   * Returns whether the subscription that follows {@code refusalCount} refused ones asks for samples
-   * of {@link AftTree#SYNC_FLAG_PATH}. Another path may have been refused, so attempts alternate.
+   * Returns whether the subscription that follows {@code refusalCount} refused ones asks for
+   * samples of {@link AftTree#SYNC_FLAG_PATH}. Another path may have been refused, so attempts
+   * alternate.
    */
   boolean samplesSyncFlag(int refusalCount) {
     return schema != Schema.SONIC && heartbeatPath == null && refusalCount % 2 == 0;
