@@ -13,10 +13,10 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * its retained records with that in the evidence round. Thread-safe.
  */
 public final class CounterPool {
-  private final Deque<long[]> idleWords = new ConcurrentLinkedDeque<>();
+  private final IdleObjects<long[]> idleWords = new IdleObjects<>();
 
-  private final Deque<long[]> idleCableWords = new ConcurrentLinkedDeque<>();
-  private final Deque<HopReports> idleReports = new ConcurrentLinkedDeque<>();
+  private final IdleObjects<long[]> idleCableWords = new IdleObjects<>();
+  private final IdleObjects<HopReports> idleReports = new IdleObjects<>();
   private final Deque<Deque<OutlierStore.Page>> idlePages = new ConcurrentLinkedDeque<>();
 
   /** The stores of abandoned workers leave this map when they are collected. */
@@ -49,28 +49,28 @@ public final class CounterPool {
     return borrowWords(idleCableWords, wordCount);
   }
 
-  private static long[] borrowWords(Deque<long[]> idle, int wordCount) {
-    long[] words = idle.poll();
+  private static long[] borrowWords(IdleObjects<long[]> idle, int wordCount) {
+    long[] words = idle.pollObject();
     return words == null || words.length < wordCount ? new long[wordCount] : words;
   }
 
   /** All of {@code words} must be 0. */
   void returnWords(long[] words) {
-    idleWords.push(words);
+    idleWords.addObject(words);
   }
 
   /** All of {@code words} must be 0. */
   void returnCableWords(long[] words) {
-    idleCableWords.push(words);
+    idleCableWords.addObject(words);
   }
 
   HopReports borrowReports() {
-    return Objects.requireNonNullElseGet(idleReports.poll(), HopReports::new);
+    return Objects.requireNonNullElseGet(idleReports.pollObject(), HopReports::new);
   }
 
   void returnReports(HopReports reports) {
     reports.clearReports();
-    idleReports.push(reports);
+    idleReports.addObject(reports);
   }
 
   /** Returns the pages of one earlier worker. Those that the caller does not use are freed. */
