@@ -57,8 +57,9 @@ The target is a median delay of 2 s and a p99 of 5 s in both phases, and **no ru
 | 2 | The same | **No report.** Publication stopped about 200 s in, and two analyzers refused connections at the end |
 | 3 | The same | p50 5.5 s, p99 7.6 s; counts and faults correct |
 
-The second run kept no logs of the analyzers, so its cause is unknown. The output may show the timeout's own shutdown, but that does not explain the 120 s without progress before it. A lack of heap is the first thing to check: at full size,
-analyzers reached 11.8 GiB of resident memory. On 16 cores of a loaded machine, a616d9a9 had a p50 of 27.5 s, with correct counts and faults.
+**The stall was a lack of heap.** It recurred in three of six further runs, and in a seventh that kept its logs, where two analyzers ended with `OutOfMemoryError` in the surge. An owner had up to one worker for each
+of the 32 cores, in up to three windows, and each worker had about 95 MB of tables and built a dense table of 150 MB for its summary. No limit counted those. The dense table is gone, idle tables are soft references, and
+`WorkerLimit` gives the workers' tables a quarter of the heap. Before that limit, cheaper records had already cut the workers to 5 to 14, and the live heap in the surge to between 2.4 and 2.9 GB. On 16 cores of a loaded machine, a616d9a9 had a p50 of 27.5 s, with correct counts and faults.
 
 ## What stands in the way
 

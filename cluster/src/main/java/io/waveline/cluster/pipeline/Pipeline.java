@@ -136,7 +136,7 @@ public final class Pipeline {
                 new StepExecutor(environment, state),
                 config.stepFactory(),
                 new CounterPool(),
-                new WorkerLimit(environment.loop().getComputeThreadCount())),
+                new WorkerLimit(environment.loop().getComputeThreadCount(), config.heapBytes())),
             config);
     environment
         .network()

@@ -1,5 +1,7 @@
 package io.waveline.detector.shard;
 
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.tracing.FixedBundles;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -13,6 +15,12 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * its retained records with that in the evidence round. Thread-safe.
  */
 public final class CounterPool {
+  /** Three words of {@link HopCounters}, and a word of {@link HostProfileTable}. */
+  private static final int BYTES_PER_HOP = 4 * Long.BYTES;
+
+  /** Of {@link CableScan}, {@link HopReports} and {@link NamedCables}. */
+  private static final int CABLE_BYTES_PER_DIRECTED_LINK = 2 * Long.BYTES + 3 * Integer.BYTES;
+
   private final IdleObjects<long[]> idleWords = new IdleObjects<>();
 
   private final IdleObjects<long[]> idleCableWords = new IdleObjects<>();
@@ -37,6 +45,13 @@ public final class CounterPool {
    */
   public CounterPool(long maxRetainedBytes) {
     this.maxRetainedBytes = maxRetainedBytes;
+  }
+
+  /** Returns the size of the tables that one worker needs for a window, whatever its records. */
+  public static long estimateTableBytes(Topology topology) {
+    long cableBytes = topology.hasCableChoices() ? CABLE_BYTES_PER_DIRECTED_LINK : 0;
+    return (long) BYTES_PER_HOP * new FixedBundles(topology).getEndHop()
+        + cableBytes * topology.getDirectedLinkCount();
   }
 
   /** Returns a zeroed array of at least {@code wordCount} elements. */

@@ -7,6 +7,7 @@ import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.OwnerLoad;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
+import io.waveline.detector.shard.CounterPool;
 import io.waveline.fabric.Topology;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -159,7 +160,8 @@ public final class LocalAnalyses {
   /** Gives each shard, largest first, to the worker with the least load. */
   private Map<Integer, Integer> assignWorkers(long expectedBytes) {
     Topology topology = services.routing().getCurrentTopology();
-    int maxWorkerCount = expectedBytes == 0 ? 1 : services.workerLimit().advanceWindow();
+    long tableBytes = topology == null ? 0 : CounterPool.estimateTableBytes(topology);
+    int maxWorkerCount = expectedBytes == 0 ? 1 : services.workerLimit().advanceWindow(tableBytes);
     long workerCount =
         WorkerCounts.selectWorkerCount(
             expectedBytes,
