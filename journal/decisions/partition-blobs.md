@@ -39,6 +39,9 @@ On the 24 analyzers, at a million hosts and 20M records/s, in medians of one run
 | Storage | 1,300, and 4,207 with the skipped windows | 144, always waiting for the localizer's blob of about 7 MB | 80, one round trip to the farthest site |
 | Commit | 109 | 90 | 60, one round trip to the nearest site |
 
+On the plain fabric, the three stages took 13, 94 and 79 ms with a blob and verdict of 1.3 MB, and 47, 148 and 80 ms with 5.6 MB in the surge with five faults. So the storage is near one round trip,
+and the rest grows with the localizer's own blob.
+
 `CheckpointStorageBenchmark` stores a recorded checkpoint on 24 nodes in one process, with real sockets and files, on four cores of a shared machine. The figures are CPU ms for a window, summed over all nodes.
 Those of the event loops include about 45 ms of heartbeats.
 

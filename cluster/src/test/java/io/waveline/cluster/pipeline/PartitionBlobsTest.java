@@ -3,13 +3,16 @@ package io.waveline.cluster.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.checkpoint.CheckpointMessages;
+import io.waveline.cluster.checkpoint.Checkpoints.PartitionBlob;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.CheckpointLog;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
+import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.common.ContentHash;
 import io.waveline.consensus.ControlLog;
 import io.waveline.consensus.Lease;
+import io.waveline.fabric.Topology;
 import io.waveline.runtime.simulation.SimulatedDisk;
 import io.waveline.window.AnalysisSettings;
 import java.io.ByteArrayOutputStream;
@@ -194,6 +197,23 @@ class PartitionBlobsTest {
     assertWindowsVerify(0, 3, 5);
   }
 
+  /** {@code verify} converts the joined input in one process, and needs a copy of every blob. */
+  @Test
+  void areConvertedWhenTheTopologyGainsAndLosesPartitions() {
+    startCluster(9);
+    publishWindows(0, 2);
+    int partCount = countParts();
+
+    setTopology(TestFabric.buildTopology(TestFabric.RACK_COUNT, rack -> "region" + rack / 8), 3);
+    publishWindows(2, 5);
+    assertThat(countParts()).isGreaterThan(partCount + 8);
+    setTopology(TestFabric.TOPOLOGY, 5);
+    publishWindows(5, 7);
+
+    assertThat(countParts()).isEqualTo(partCount);
+    assertWindowsVerify(4, 0, 7);
+  }
+
   @Test
   void areJoinedUntilEveryMemberRetainsThem() throws IOException {
     startCluster(3);
@@ -297,6 +317,24 @@ class PartitionBlobsTest {
   private void restartNodes(List<Integer> ids) {
     cluster.listRunningIds().forEach(id -> cluster.getMachine(id).cutPower());
     ids.forEach(cluster::startNode);
+  }
+
+  private void setTopology(Topology topology, int firstWindow) {
+    long revision = getState().getRevision();
+    cluster
+        .getAnalyzer(0)
+        .setTopology(
+            EncodedTopology.of(topology),
+            PipelineCluster.getWindowStartMs(firstWindow),
+            revision,
+            _ -> {});
+    cluster.waitUntil(() -> getState().getRevision() > revision);
+  }
+
+  private int countParts() {
+    return getState().getCheckpoints().getLastManifest().getBlobsList().stream()
+        .mapToInt(PartitionBlob::getPartsCount)
+        .sum();
   }
 
   private void upgradeNode(int id) {

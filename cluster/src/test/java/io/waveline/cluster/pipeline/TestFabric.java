@@ -16,6 +16,7 @@ import io.waveline.flow.FlowRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Racks of one host each below a single spine, and reproducible messages of their switches. */
@@ -78,6 +79,10 @@ public final class TestFabric {
   }
 
   static Topology buildTopology(int rackCount) {
+    return buildTopology(rackCount, _ -> "");
+  }
+
+  static Topology buildTopology(int rackCount, IntFunction<String> getRackRegion) {
     TopologyBuilder builder = new TopologyBuilder();
     builder.addDevice(
         new Device("spine", "spine", "", null, EcmpHash.MURMUR3, 1, SamplingMode.NONE, 0));
@@ -86,8 +91,15 @@ public final class TestFabric {
       builder
           .addDevice(
               new Device(
-                  name, "tor", "", getExporter(rack), EcmpHash.MURMUR3, rack, SamplingMode.FLOW, 1))
-          .addDevice(Device.ofHost("h" + rack, "", getHost(rack)))
+                  name,
+                  "tor",
+                  getRackRegion.apply(rack),
+                  getExporter(rack),
+                  EcmpHash.MURMUR3,
+                  rack,
+                  SamplingMode.FLOW,
+                  1))
+          .addDevice(Device.ofHost("h" + rack, getRackRegion.apply(rack), getHost(rack)))
           .addLink(new Link("edge" + rack, "h" + rack, 1, name, 1, 25))
           .addLink(new Link("core" + rack, name, 2, "spine", rack + 1, 100));
     }
