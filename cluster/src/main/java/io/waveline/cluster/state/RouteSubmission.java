@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param decoder reports the memory that it needs to its argument; may run on any thread, and throw
  *     {@link io.waveline.common.InvalidInputException}
- * @param inputBytes the size of what it decodes
+ * @param inputBytes the size of what it decodes, or {@link Long#MAX_VALUE} if that does not limit
+ *     the work
  * @param regions the regions for which the watermark holds; empty for the whole fabric
  * @param stamp null for plain changes, which are not fenced
  */

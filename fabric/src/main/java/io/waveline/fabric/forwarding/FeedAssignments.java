@@ -58,7 +58,9 @@ final class FeedAssignments {
    * switch has never moved.
    */
   TimeSpans findUnconfirmedSpans(String switchName, String feed, FeedOutages outages) {
-    List<Assignment> assignments = assignmentsBySwitch.get(switchName);
+    // Each view asks for every switch, and even an empty TreeMap reads the key from memory.
+    List<Assignment> assignments =
+        assignmentsBySwitch.isEmpty() ? null : assignmentsBySwitch.get(switchName);
     if (assignments == null) {
       return outages.getSpans(feed);
     }

@@ -13,7 +13,9 @@ final class FeedOutages {
   private TimeSpans defaultSpans = TimeSpans.EMPTY;
 
   TimeSpans getSpans(String region) {
-    return spansByRegion.getOrDefault(region, defaultSpans);
+    return spansByRegion.isEmpty()
+        ? defaultSpans
+        : spansByRegion.getOrDefault(region, defaultSpans);
   }
 
   void setExpired(RegionSet regions, long fromMs, boolean isExpired) {

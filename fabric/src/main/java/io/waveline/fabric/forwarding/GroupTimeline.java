@@ -10,8 +10,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,19 +161,27 @@ public final class GroupTimeline {
   /** Returns this timeline with unknown groups during {@code spans}. */
   GroupTimeline maskSpans(TimeSpans spans) {
     Builder builder = new Builder();
-    LongStream ownTimesMs =
-        LongStream.concat(LongStream.of(RouteRow.INITIAL_TIME_MS), Arrays.stream(changeTimesMs));
-    for (long timeMs : LongStream.concat(ownTimesMs, spans.streamBounds()).sorted().toArray()) {
-      int[] group = groups[findVersion(timeMs)];
+    for (long timeMs = RouteRow.INITIAL_TIME_MS; timeMs < Long.MAX_VALUE; ) {
+      int version = findVersion(timeMs);
+      int[] group = groups[version];
       builder.addVersion(timeMs, spans.contains(timeMs) ? createUnknownGroup(group) : group);
+      timeMs =
+          Math.min(
+              spans.findNextBoundMs(timeMs),
+              version < changeTimesMs.length ? changeTimesMs[version] : Long.MAX_VALUE);
     }
     return builder.build();
   }
 
   static int[] createUnknownGroup(int[] members) {
-    return IntStream.concat(
-            IntStream.of(AMBIGUOUS), Arrays.stream(members).filter(link -> link >= 0))
-        .toArray();
+    IntArrayList group = new IntArrayList(1 + members.length);
+    group.add(AMBIGUOUS);
+    for (int link : members) {
+      if (link >= 0) {
+        group.add(link);
+      }
+    }
+    return group.toIntArray();
   }
 
   @Override

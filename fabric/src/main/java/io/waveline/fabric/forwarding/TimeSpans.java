@@ -38,6 +38,12 @@ final class TimeSpans {
     return SortedArrays.countAtMost(boundsMs, timeMs) % 2 == 1;
   }
 
+  /** Returns the first start or end after {@code timeMs}, or {@link Long#MAX_VALUE}. */
+  long findNextBoundMs(long timeMs) {
+    int index = SortedArrays.countAtMost(boundsMs, timeMs);
+    return index < boundsMs.length ? boundsMs[index] : Long.MAX_VALUE;
+  }
+
   LongStream streamBounds() {
     return Arrays.stream(boundsMs);
   }
@@ -52,12 +58,13 @@ final class TimeSpans {
 
   /** Returns these spans before {@code timeMs}, and from then on all times or none. */
   TimeSpans setFrom(long timeMs, boolean isContained) {
-    LongStream earlierBounds = streamBounds().filter(boundMs -> boundMs < timeMs);
-    boolean wasContained = timeMs > Long.MIN_VALUE && contains(timeMs - 1);
-    return of(
-        wasContained == isContained
-            ? earlierBounds
-            : LongStream.concat(earlierBounds, LongStream.of(timeMs)));
+    int earlierCount = timeMs > Long.MIN_VALUE ? SortedArrays.countAtMost(boundsMs, timeMs - 1) : 0;
+    boolean addsBound = (earlierCount % 2 == 1) != isContained;
+    long[] bounds = Arrays.copyOf(boundsMs, earlierCount + (addsBound ? 1 : 0));
+    if (addsBound) {
+      bounds[earlierCount] = timeMs;
+    }
+    return bounds.length == 0 ? EMPTY : new TimeSpans(bounds);
   }
 
   /** Returns these spans before {@code timeMs}, and from then on those of {@code other}. */
@@ -78,10 +85,13 @@ final class TimeSpans {
     if (isEmpty()) {
       return this;
     }
-    return of(
-        LongStream.concat(
-            contains(fromMs) ? LongStream.of(RouteRow.INITIAL_TIME_MS) : LongStream.empty(),
-            streamBounds().filter(timeMs -> fromMs < timeMs && timeMs <= toMs)));
+    int end = SortedArrays.countAtMost(boundsMs, toMs);
+    int passedCount = SortedArrays.countAtMost(boundsMs, fromMs);
+    long[] bounds = Arrays.copyOfRange(boundsMs, passedCount & ~1, Math.max(end, passedCount));
+    if (passedCount % 2 == 1) {
+      bounds[0] = RouteRow.INITIAL_TIME_MS;
+    }
+    return bounds.length == 0 ? EMPTY : new TimeSpans(bounds);
   }
 
   TimeSpans union(TimeSpans other) {

@@ -64,6 +64,11 @@ public final class RouteBatch {
         columns, batches.stream().mapToLong(RouteBatch::getWatermarkMs).max().orElseThrow());
   }
 
+  /** Returns whether {@code encoded} has prefix sets, of which 1 KB may hold millions of routes. */
+  public static boolean hasGroupedEncoding(byte[] encoded) {
+    return encoded.length > 0 && encoded[0] == GROUPED_VERSION;
+  }
+
   public static RouteBatch decode(byte[] encoded) {
     return decode(encoded, _ -> {});
   }

@@ -9,6 +9,7 @@ import io.waveline.cluster.state.RouteSubmission;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Windows;
 import io.waveline.consensus.Member;
+import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.flow.FlowMessage;
 import io.waveline.protocol.Frame;
 import io.waveline.protocol.FrameCodec;
@@ -322,7 +323,9 @@ public final class IngestServer implements Connection.Handler {
         .appendRoutes(
             new RouteSubmission(
                 routes::decodeBatch,
-                routes.content().length,
+                RouteBatch.hasGroupedEncoding(routes.content())
+                    ? Long.MAX_VALUE
+                    : routes.content().length,
                 routes.regions(),
                 switch (routes.encoding()) {
                   case COMPACT -> RouteSubmission.Source.STREAM;
