@@ -118,7 +118,8 @@ public final class PipelineChannel {
           }
         },
         request.writeHeader(header).toByteArray(),
-        request.query());
+        request.query(),
+        request.control().toByteArray());
   }
 
   /** The messenger checks only connections that carry data, which an open request does not. */

@@ -78,30 +78,33 @@ public record TreeRequest(
     return new TreeRequest(type, attempt, windowStartMs, new byte[0]);
   }
 
-  /** Writes everything up to the bytes of {@link #query}, which must follow. */
+  /**
+   * Writes everything up to the bytes of {@link #query}, which must follow, and then those of
+   * {@link #control}. A request of e9d04f72, which reaches a node that has just been upgraded, has
+   * none.
+   */
   @SuppressWarnings("EnumOrdinal")
   BinaryWriter writeHeader(BinaryWriter writer) {
     return writer
         .writeByte(type.ordinal())
         .writeVarLong(attempt)
         .writeLong(windowStartMs)
-        .writeBytes(control.toByteArray())
         .writeVarLong(query.length);
   }
 
   @SuppressWarnings("EnumOrdinal")
   static TreeRequest readFrom(BinaryReader reader) {
-    return new TreeRequest(
-        Type.values()[reader.readByte()],
-        reader.readVarLong(),
-        reader.readLong(),
-        parseControl(reader.readBytes()),
-        reader.readBytes());
+    Type type = Type.values()[reader.readByte()];
+    long attempt = reader.readVarLong();
+    long windowStartMs = reader.readLong();
+    byte[] query = reader.readBytes();
+    return new TreeRequest(type, attempt, windowStartMs, parseControl(reader), query);
   }
 
-  private static RequestControl parseControl(byte[] encoded) {
+  private static RequestControl parseControl(BinaryReader reader) {
     try {
-      return RequestControl.parseFrom(encoded);
+      return RequestControl.parser()
+          .parseFrom(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
     } catch (InvalidProtocolBufferException failure) {
       throw new InvalidInputException(
           "invalid control fields of a request: " + failure.getMessage());
