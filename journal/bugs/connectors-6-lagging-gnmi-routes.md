@@ -28,3 +28,15 @@ The connector gets the same bytes at the same times in these situations, until t
 Published windows never change, so the late change cannot repair them. Reading the table again would not tell the situations apart if the change waits before the
 cache that answers the read. It would also take one whole table of every switch for each watermark.
 `GnmiSourceTest.switchIsUnknownWhileOnlyItsRouteChangesAreDelayed` is an expected failure.
+
+## gnmi-backlog: fixed where a leaf of the AFT is sampled
+
+The argument above assumes that the heartbeat has a queue of its own. A sampled leaf of the AFT waits behind the route changes, so the two situations differ.
+
+| Option | Result |
+| --- | --- |
+| Sample all next hops, which every AFT has | Rejected: tens of leaves a second from each of 26,000 switches |
+| Require `afts/state-synced` | Rejected: every switch without it would be unknown after the upgrade |
+| Sample it beside the host name, and count only the AFT's notifications if the switch has it | Chosen. `heartbeat_path` may also name a leaf of an entry |
+
+**Remains.** A switch without that leaf and without such a `heartbeat_path`, and a backlog before the cache from which a leaf is sampled.

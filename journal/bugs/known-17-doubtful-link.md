@@ -18,3 +18,8 @@ fabrics. Three tests of `LiveDerivationTest` had asserted that only the two swit
 
 `routes derive` still ignores the state of a host's link. With MLAG, the routes stay as they are when one of a host's two links is down. With
 host routes, they avoid that switch. The inventory and the events are the same in both.
+
+## derived-host-routes
+
+Unknown is right for both. While a host may have lost all links to one of its switches, each neighbor of its switches has an unknown route to it, so every path from another rack ends in one.
+Comparing the routes of all switches with and without that switch would take a search for each such host, and leave the same flows untraced. Hosts behind a VTEP keep their routes.

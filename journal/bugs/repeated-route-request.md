@@ -13,3 +13,8 @@ It has the same bytes as a true change back, so we had concluded that no side wa
 A plain retry changes nothing, and so costs nothing. The history keeps the latest 100,000 digests.
 
 **Test.** `RepeatedRequestsTest` repeats random requests with routes, snapshots and unknown marks, and compares every known route with a history without repeats.
+
+## discarded-requests
+
+A repeat has the times of its original. Each digest now has the time of its latest update, and a request that is no later than a discarded one counts as a possible repeat.
+Putting the time into the digest left 20 bits of hash, which tables that are all dated 0 would exhaust. The digest's lowest bit tells whether the rule applies, so mixed clusters agree.
