@@ -21,7 +21,7 @@ All figures are from 4 cores of a machine that was otherwise busy.
 | Each table in another order | 4.2M, 6.0M, 8.6M | Cache misses in the map from a prefix's text to its id |
 | A field that differs in every line | 1.9M, 2.5M, 2.8M | The JSON parser, on all cores |
 
-Through a pipe, 3.8 GB took 4.15 s, and 4.29 s into `cat`. The full tables of a Python generator took 98 s until they were committed, and 82 s into `dd`.
+Through a pipe, 3.8 GB took 4.15 s, and 4.29 s into `cat`. The full tables of a Python generator took 98 s and 114 s until they were committed, and 82 s into `dd`.
 
 **What stands in the way.** `dd` reads the page cache at 23 GB/s, seven times as fast as 4 cores scan it. The reader is within twice the time of a pipe, but
 not of memory. With `prefix_set` lines the same tables load in 8.5 s. Plain lines with a time of their own for each prefix remain one row each.

@@ -29,7 +29,8 @@ final class SimulateCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "SCENARIO",
-      description = "A YAML file, or tiny, demo, small, medium, wavecrest, wavecrest-bgp, redundant or random.")
+      description =
+          "A YAML file, or tiny, demo, small, medium, wavecrest, wavecrest-bgp, redundant or random.")
   private String scenario;
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
