@@ -71,14 +71,11 @@ final class EvidenceRound implements DetectorRound {
     BinaryWriter workerQuery = new BinaryWriter().writeRaw(query.encode());
     headers.getQuery().writeTo(workerQuery);
     state.hashes().verifyModels(counted.statistics()).writeTo(workerQuery);
-    request =
-        scope.createRequest(
-            new LinkRequest.Evidence(
-                new LinkRequest.ViewParameters(observation.model(), observation.capacities()),
-                /* isFiltered= */ true,
-                observation.coverage().isComplete(),
-                candidateLinks,
-                List.of(
+    Supplier<List<byte[]>> diagnosticsRequests =
+        scope
+            .getParallelism()
+            .startTask(
+                () ->
                     state
                         .diagnostics()
                         .createRequests(
@@ -87,12 +84,26 @@ final class EvidenceRound implements DetectorRound {
                             counted.statistics(),
                             lossResponse,
                             state.watchlist(),
-                            state.exports().findDistrustedSwitches()),
+                            state.exports().findDistrustedSwitches()));
+    Supplier<List<byte[]>> loadRequests =
+        scope
+            .getParallelism()
+            .startTask(
+                () ->
                     scope
                         .getDrains()
                         .createLoadRequests(
-                            scope, observation, counted.statistics(), candidateLinks))),
-            selectRows(),
+                            scope, observation, counted.statistics(), candidateLinks));
+    LinkSelection rows = selectRows();
+    request =
+        scope.createRequest(
+            new LinkRequest.Evidence(
+                new LinkRequest.ViewParameters(observation.model(), observation.capacities()),
+                /* isFiltered= */ true,
+                observation.coverage().isComplete(),
+                candidateLinks,
+                List.of(diagnosticsRequests.get(), loadRequests.get())),
+            rows,
             workerQuery.toByteArray());
   }
 
@@ -122,9 +133,14 @@ final class EvidenceRound implements DetectorRound {
   @Override
   public DetectorPhase accept(
       WindowContext context, List<BinaryReader> summaries, List<LinkReply> replies) {
-    view.links().addRows(replies);
     Round.EVIDENCE.requireSummaries(summaries);
-    EvidenceSummary summary = EvidenceSummary.merge(summaries);
+    Supplier<EvidenceSummary> merged =
+        scope
+            .getParallelism()
+            .startTask(
+                () -> EvidenceSummary.merge(summaries).decodeInAdvance(scope.getParallelism()));
+    view.links().addRows(replies);
+    EvidenceSummary summary = merged.get();
     SwitchSummary switches = SwitchSummary.merge(summaries);
     LinkSelection portRows =
         new LinkSelection(counted.getTopology())

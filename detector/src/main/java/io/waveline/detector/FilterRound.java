@@ -8,6 +8,7 @@ import io.waveline.detector.budget.WorkBudget;
 import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.diagnostics.LossResponse;
 import io.waveline.detector.exporters.ExporterReports;
+import io.waveline.detector.exporters.SliceLatencies;
 import io.waveline.detector.links.FilterReply;
 import io.waveline.detector.links.LinkReply;
 import io.waveline.detector.links.LinkRequest;
@@ -24,6 +25,7 @@ import io.waveline.detector.partition.RoundRequest;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.scoring.PeerModel;
+import io.waveline.drain.DrainAssessor;
 import io.waveline.fabric.Topology;
 import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
@@ -71,6 +73,7 @@ final class FilterRound implements DetectorRound {
         parallelism.startTask(() -> new UnknownRoutes(counted.context(), counted.statistics()));
     lossResponse =
         parallelism.startTask(() -> new LossResponse(peers, counted.query().thresholds()));
+    parallelism.prefillCaches(() -> DrainAssessor.prepareTables(counted.context().routing()));
     view = FetchedView.create(scope, counted, countReplies);
     Topology topology = counted.getTopology();
     Watchlist watchlist = scope.getState().watchlist();
@@ -151,8 +154,15 @@ final class FilterRound implements DetectorRound {
     LinkCounts counts = view.links().getCounts();
     LinkBaselines baselines = view.links().getBaselines();
     WindowCoverage windowCoverage = scope.getExporters().getCoverage();
-    LocalCoverage coverage = new LocalCoverage(counted.getTopology(), windowCoverage);
     ExporterReports reports = scope.getExporters().getReports();
+    Supplier<SliceLatencies> sliceLatencies =
+        scope
+            .getParallelism()
+            .startTask(
+                () ->
+                    reports.estimateSliceLatencies(
+                        windowCoverage.constantSequenceSwitches(), windowCoverage.coverage()));
+    LocalCoverage coverage = new LocalCoverage(counted.getTopology(), windowCoverage);
     LinkTables links =
         new LinkTables(
             counts,
@@ -176,8 +186,7 @@ final class FilterRound implements DetectorRound {
             state.outsideLoad().addFlows(context.routing(), statistics, coverage.isComplete()),
             new MaintainedFlows(statistics),
             SilentRacks.findSenders(context, windowCoverage, counts, baselines),
-            reports.estimateSliceLatencies(
-                windowCoverage.constantSequenceSwitches(), windowCoverage.coverage()));
+            sliceLatencies.get());
     return new Observation(
         context,
         counted.query(),

@@ -46,9 +46,8 @@ final class WindowLearner {
   private final CountedWindow counted;
   private final Observation observation;
 
-  private final GroupHistograms histograms;
-
-  /** It runs beside inference. */
+  // These run beside inference.
+  private final Supplier<GroupHistograms> histograms;
   private final Supplier<Runnable> peerLearning;
 
   private final double untracedCount;
@@ -72,11 +71,14 @@ final class WindowLearner {
     this.counted = counted;
     this.observation = observation;
     float retention = 1 - FabricRates.getLearningRate(state.rates().getAge() + 1);
-    histograms = counted.histograms().subtractRecords(summary.getExcludedHistograms());
+    histograms =
+        scope
+            .getParallelism()
+            .startTask(() -> counted.histograms().subtractRecords(summary.getExcludedHistograms()));
     peerLearning =
         scope
             .getParallelism()
-            .startTask(() -> state.peers().prepareLearning(histograms, retention));
+            .startTask(() -> state.peers().prepareLearning(histograms.get(), retention));
     CounterMap statistics = counted.statistics();
     // The few flows that a route change makes ambiguous stay in the exposure of the fabric's rates.
     CounterMap exclusions = observation.hasExcludedFlows() ? statistics : new CounterMap();
@@ -134,7 +136,7 @@ final class WindowLearner {
     if (isHealthy && untracedCount <= MAX_UNTRACED_SHARE * scoredCount) {
       peerLearning.get().run();
     }
-    if (rates.getAge() == 0 && scoredCount == 0 && !histograms.isEmpty()) {
+    if (rates.getAge() == 0 && scoredCount == 0 && !histograms.get().isEmpty()) {
       return new LearnCommand(clearedLinks, auditedLevels, Optional.empty());
     }
     LearnCommand.Learning learning =
@@ -179,7 +181,10 @@ final class WindowLearner {
             >= MIN_STABLE_FRACTION
                 * Watchlist.estimateHealthyShare(
                     counted.prepared().listSlowHostLinks(), observation, recordCount)) {
-      observation.model().learnDispersion(state.rates(), observation.counts(), suspectedLinks);
+      observation
+          .model()
+          .learnDispersion(
+              state.rates(), observation.counts(), suspectedLinks, scope.getParallelism());
     }
     state
         .rates()

@@ -120,6 +120,14 @@ public final class DrainAssessor {
     budget = loads.budget;
   }
 
+  /**
+   * Builds the cached tables that the first assessment with {@code routing} would have to build.
+   */
+  public static void prepareTables(RoutingView routing) {
+    RackClasses.of(routing.getTopology());
+    var _ = routing.findUnroutedLinks().stream().anyMatch(routing::isDrained);
+  }
+
   /** Returns an assessor that counts {@code newReservations}, and spends the same budget. */
   public DrainAssessor withReservations(Reservations newReservations) {
     return new DrainAssessor(routing, loads, states, newReservations);

@@ -111,6 +111,16 @@ public record Parallelism(Executor executor, int threadCount) {
     };
   }
 
+  /**
+   * Runs {@code task}, which only fills caches, if there is another thread. Failures are left to
+   * the caches' readers.
+   */
+  public void prefillCaches(Runnable task) {
+    if (threadCount > 1) {
+      executor.execute(ForkJoinTask.adapt(task)::quietlyInvoke);
+    }
+  }
+
   /** Cuts the indexes below {@code count} at the multiples of {@code rangeLength}. */
   public <T> List<T> mapRanges(int count, int rangeLength, RangeFunction<T> function) {
     return countPass(function).computeRanges(count, rangeLength, function);

@@ -8,7 +8,9 @@ import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
+import io.waveline.window.Parallelism;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -275,6 +277,20 @@ public final class NullModel {
     return getBandRate(link, band) + getExcessRate(link, channel, band);
   }
 
+  /**
+   * Reads {@link #getRate} of all cells of {@code link}, at {@code channel * BAND_COUNT + band}.
+   */
+  public void readRates(int link, double[] rates) {
+    boolean hasExcess = hasExcess(link);
+    for (int band = 0; band < BAND_COUNT; band++) {
+      double rate = getBandRate(link, band);
+      for (int channel = 0; channel < LinkCounts.CHANNEL_COUNT; channel++) {
+        rates[channel * BAND_COUNT + band] =
+            hasExcess ? rate + getExcessRate(link, channel, band) : rate;
+      }
+    }
+  }
+
   public float getDispersion(int link, int band) {
     boolean isHostLink = topology.isHostLink(link);
     return dispersions[(isHostLink ? 0 : BAND_COUNT) + band]
@@ -367,7 +383,8 @@ public final class NullModel {
   /**
    * Learns the Pearson dispersion of the links but {@code ignoredLinks}, with clipped residuals.
    */
-  public void learnDispersion(FabricRates pooled, LinkCounts counts, BitSet ignoredLinks) {
+  public void learnDispersion(
+      FabricRates pooled, LinkCounts counts, BitSet ignoredLinks, Parallelism parallelism) {
     IntToDoubleFunction mildRates =
         directedLink ->
             bandRates[Severity.MILD]
@@ -375,12 +392,16 @@ public final class NullModel {
                     / MIN_TOLERANCES[Severity.MILD];
     SampledLinks hostSample = SampledLinks.ofHostLinks(topology);
     SampledLinks coreSample = SampledLinks.ofCoreLinks(topology);
+    List<Runnable> tasks = new ArrayList<>();
+    tasks.add(() -> learnDispersion(pooled, counts, ignoredLinks, hostSample, true));
+    tasks.add(() -> learnDispersion(pooled, counts, ignoredLinks, coreSample, false));
     if (pooled.getAge() >= MIN_HETEROGENEITY_AGE) {
-      pooled.hostHeterogeneity.learnWindow(counts, mildRates, ignoredLinks, hostSample);
-      pooled.coreHeterogeneity.learnWindow(counts, mildRates, ignoredLinks, coreSample);
+      tasks.add(
+          () -> pooled.hostHeterogeneity.learnWindow(counts, mildRates, ignoredLinks, hostSample));
+      tasks.add(
+          () -> pooled.coreHeterogeneity.learnWindow(counts, mildRates, ignoredLinks, coreSample));
     }
-    learnDispersion(pooled, counts, ignoredLinks, hostSample, true);
-    learnDispersion(pooled, counts, ignoredLinks, coreSample, false);
+    parallelism.forEachElement(tasks, Runnable::run);
   }
 
   private void learnDispersion(

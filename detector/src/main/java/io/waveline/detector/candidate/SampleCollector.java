@@ -7,6 +7,7 @@ import io.waveline.detector.attribution.sample.LinkSample;
 import io.waveline.detector.attribution.sample.LoadTimeline;
 import io.waveline.detector.budget.Stage;
 import io.waveline.detector.budget.WorkBudget;
+import io.waveline.detector.localization.HopScan;
 import io.waveline.detector.localization.ReportedHops;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.Observation;
@@ -83,19 +84,16 @@ public final class SampleCollector {
         candidate.discardSample();
       }
     }
-    for (OutlierFlow record : records) {
-      for (int hop : record.hops()) {
-        SampleCollector collector = collectors.get(hop >> 2);
-        if (collector != null) {
-          collector.addRecord(record);
-        }
-      }
-    }
+    HopScan.forEachHop(
+        records,
+        collectors.keySet(),
+        observation.parallelism(),
+        (flowIndex, _, link) -> collectors.get(link).addRecord(records.get(flowIndex)));
     int maxFlowCount = SampleRequests.computeMaxFlowCount(collectors.size());
     observation
         .parallelism()
         .forEachElement(
-            limitRequests(List.copyOf(collectors.values()), observation.budget()),
+            limitRequests(List.copyOf(collectors.values()), observation),
             entry -> entry.getKey().addWindow(entry.getValue(), maxFlowCount, reportedHops));
   }
 
@@ -112,10 +110,14 @@ public final class SampleCollector {
    * fewer flows of this window, because a window without any would look like an outage.
    */
   private static List<Map.Entry<SampleCollector, SampleRequest>> limitRequests(
-      List<SampleCollector> collectors, WorkBudget budget) {
+      List<SampleCollector> collectors, Observation observation) {
+    WorkBudget budget = observation.budget();
     long[] costs =
-        collectors.stream()
-            .mapToLong(collector -> collector.estimateCost(collector.request))
+        observation
+            .parallelism()
+            .mapElements(collectors, collector -> collector.estimateCost(collector.request))
+            .stream()
+            .mapToLong(Long::longValue)
             .toArray();
     long maxCost = WorkBudget.computeFairShare(costs, budget.getRemainingCount(Stage.SAMPLES));
     List<Map.Entry<SampleCollector, SampleRequest>> requests = new ArrayList<>();

@@ -132,6 +132,18 @@ public final class Siblings {
    */
   private record SiblingExcess(float[] unexplained, float[] shared, float[] coveredByOthers) {}
 
+  /** The counts and the null model's rates of one sibling at a time, by cell. */
+  private final class SiblingRow {
+    final float[] exposures = new float[Cells.COUNT];
+    final float[] outlierCounts = new float[Cells.COUNT];
+    final double[] rates = new double[Cells.COUNT];
+
+    void readLink(int link) {
+      observation.counts().readCells(link, exposures, outlierCounts);
+      observation.model().readRates(link, rates);
+    }
+  }
+
   Siblings(Watchlist watchlist, List<WindowEvidence> evidences, Observation observation) {
     this.watchlist = watchlist;
     this.observation = observation;
@@ -270,24 +282,31 @@ public final class Siblings {
   static int[] listSiblings(Topology topology, int link, int group) {
     if (group == PARALLEL_GROUP) {
       int[] parallel = ParallelLinks.of(topology).getSet(2 * link);
-      return sampleIndexes(parallel.length).map(index -> parallel[index]).toArray();
+      int[] siblings = sampleIndexes(parallel.length);
+      Arrays.setAll(siblings, index -> parallel[siblings[index]]);
+      return siblings;
     }
     int device = getEndDevice(topology, link, group);
     int neighborTier = topology.getTier(getEndDevice(topology, link, 1 - group));
-    return sampleIndexes(topology.getPortCount(device))
-        .map(port -> topology.getEgressLink(device, port))
-        .map(
-            egress ->
-                egress
-                    ^ group
-                    ^ (topology.getTier(topology.getTargetDevice(egress)) == neighborTier ? 0 : 1))
-        .toArray();
+    int[] siblings = sampleIndexes(topology.getPortCount(device));
+    for (int index = 0; index < siblings.length; index++) {
+      int egress = topology.getEgressLink(device, siblings[index]);
+      siblings[index] =
+          egress
+              ^ group
+              ^ (topology.getTier(topology.getTargetDevice(egress)) == neighborTier ? 0 : 1);
+    }
+    return siblings;
   }
 
   /** Returns up to {@link #MAX_GROUP_SIZE} evenly spaced indexes below {@code count}. */
-  private static IntStream sampleIndexes(int count) {
-    int size = Math.min(count, MAX_GROUP_SIZE);
-    return IntStream.range(0, size).map(index -> (int) ((long) index * count / size));
+  private static int[] sampleIndexes(int count) {
+    int[] indexes = new int[Math.min(count, MAX_GROUP_SIZE)];
+    for (int index = 0; index < indexes.length; index++) {
+      indexes[index] =
+          count == indexes.length ? index : (int) ((long) index * count / indexes.length);
+    }
+    return indexes;
   }
 
   /** Returns whether {@code sibling} takes part in the tests of {@code link}. */
@@ -337,17 +356,20 @@ public final class Siblings {
     int firstBand = findFirstBand(candidate.getEpisode(), pattern);
     float[] increments = new float[directedLinks.length];
     float[] noCounts = new float[Cells.COUNT];
+    SiblingRow row = new SiblingRow();
     BitSet testedIndexes = new BitSet();
     for (int index = 0; index < increments.length; index++) {
       int link = directedLinks[index] >> 1;
       OptionalInt end = findOtherSwitchEnd(candidate.getLink(), link);
       if (end.isPresent() && isCompared(candidate.getLink(), link)) {
+        row.readLink(link);
         SiblingExcess excess =
             subtractSwitchRate(link, end.getAsInt(), shared.getOrDefault(link, noCounts));
         float sum = candidate.getEpisode().siblings.getSum(group, index);
         // The switch's rate can include a cause of the group, so the sum never favors health.
         increments[index] =
-            Math.min(-sum, testSibling(evidence, pattern, firstBand, directedLinks[index], excess));
+            Math.min(
+                -sum, testSibling(evidence, pattern, firstBand, directedLinks[index], row, excess));
         testedIndexes.set(index);
         // Unless the sibling is slower than its switch, it is no cause within the group.
         if (sum + increments[index] > -SiblingEvidence.SLOW_SIBLING_EVIDENCE) {
@@ -365,9 +387,11 @@ public final class Siblings {
           && hasOtherImpairment(candidate.getLink(), link)) {
         increments[index] = OTHER_IMPAIRMENT_EVIDENCE;
       } else if (isCompared(candidate.getLink(), link)) {
+        row.readLink(link);
         SiblingExcess excess =
-            splitExcess(evidence, link, links, shared.getOrDefault(link, noCounts), firstBand);
-        increments[index] = testSibling(evidence, pattern, firstBand, directedLinks[index], excess);
+            splitExcess(evidence, link, row, links, shared.getOrDefault(link, noCounts), firstBand);
+        increments[index] =
+            testSibling(evidence, pattern, firstBand, directedLinks[index], row, excess);
         if (links.contains(link)) {
           increments[index] =
               (float)
@@ -455,8 +479,12 @@ public final class Siblings {
    * from {@code firstBand} on.
    */
   private float testSibling(
-      WindowEvidence evidence, int pattern, int firstBand, int directedLink, SiblingExcess excess) {
-    LinkCounts counts = observation.counts();
+      WindowEvidence evidence,
+      int pattern,
+      int firstBand,
+      int directedLink,
+      SiblingRow row,
+      SiblingExcess excess) {
     int link = directedLink >> 1;
     double count = 0;
     double background = 0;
@@ -467,9 +495,12 @@ public final class Siblings {
       int channel = ownChannel ^ (directedLink & 1);
       for (int band = firstBand; band < BAND_COUNT && weight > 0; band++) {
         int cell = Cells.getCell(channel, band);
-        double exposure = WindowEvidence.estimateTestedCount(observation, link, channel, band);
-        double outlierCount = counts.getOutlierCount(link, channel, band);
-        double expected = exposure * observation.model().getRate(link, channel, band);
+        double exposure =
+            band == Severity.STALLED
+                ? WindowEvidence.estimateTestedCount(observation, link, channel, band)
+                : row.exposures[cell];
+        double outlierCount = row.outlierCounts[cell];
+        double expected = exposure * row.rates[cell];
         double explained = Math.max(0, outlierCount - expected - excess.unexplained[cell]);
         count += weight * (outlierCount - (1 - EXPLAINED_NOISE_SHARE) * explained);
         background += weight * (expected + EXPLAINED_NOISE_SHARE * explained);
@@ -501,12 +532,18 @@ public final class Siblings {
    * @param shared by cell: the sibling's outliers that the candidate explains
    */
   private SiblingExcess splitExcess(
-      WindowEvidence evidence, int link, IntSet groupLinks, float[] shared, int firstBand) {
-    float[] own = countOwnExcess(link, shared, firstBand);
+      WindowEvidence evidence,
+      int link,
+      SiblingRow row,
+      IntSet groupLinks,
+      float[] shared,
+      int firstBand) {
+    float[] own = countOwnExcess(link, row, shared, firstBand);
     float[] others = new float[Cells.COUNT];
     float[] covered = new float[Cells.COUNT];
-    double rate = getHighestRate(evidence, firstBand);
-    for (Overlap overlap : listOverlaps(link, evidence.link)) {
+    List<Overlap> linkOverlaps = listOverlaps(link, evidence.link);
+    double rate = linkOverlaps.isEmpty() ? 0 : getHighestRate(evidence, firstBand);
+    for (Overlap overlap : linkOverlaps) {
       if (overlap.causeLink != link && groupLinks.contains(overlap.causeLink)) {
         double rateRatio = Math.min(1, rate / Math.max(1e-9, overlap.highestRates[firstBand]));
         for (int cell = 0; cell < others.length; cell++) {
@@ -616,24 +653,20 @@ public final class Siblings {
    * explains. A link that is not on the watchlist has no fit; it passed the candidate filter, which
    * expects the fabric's rates.
    */
-  private float[] countOwnExcess(int link, float[] shared, int firstBand) {
+  private float[] countOwnExcess(int link, SiblingRow row, float[] shared, int firstBand) {
     float[] counts = new float[Cells.COUNT];
     WindowEvidence sibling = evidenceByLink.get(link);
     for (int cell = 0; cell < counts.length; cell++) {
-      int channel = cell / BAND_COUNT;
       int band = cell % BAND_COUNT;
       if (band < firstBand) {
         continue;
       }
-      double exposure = observation.counts().getExposure(link, channel, band);
       counts[cell] =
           (float)
               (sibling != null
                   ? sibling.rates[cell] * sibling.getTestedCount(cell)
-                  : observation.counts().getOutlierCount(link, channel, band)
-                      - exposure
-                          * Math.max(
-                              fabricRates[band], observation.model().getRate(link, channel, band))
+                  : row.outlierCounts[cell]
+                      - row.exposures[cell] * Math.max(fabricRates[band], row.rates[cell])
                       - shared[cell]);
     }
     return counts;

@@ -88,9 +88,7 @@ public final class FetchedLinks {
 
   /** Returns those of {@code links} whose rows have not arrived. */
   public BitSet findAbsentLinks(BitSet links) {
-    BitSet absentLinks = new BitSet(links.length());
-    links.stream().filter(link -> !index.containsLink(link)).forEach(absentLinks::set);
-    return absentLinks;
+    return index.findAbsentLinks(links);
   }
 
   public BitSet copyMissedLinks() {

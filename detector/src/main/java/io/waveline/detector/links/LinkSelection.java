@@ -60,7 +60,9 @@ public final class LinkSelection {
   private void addDevice(int device) {
     if (!devices.get(device)) {
       devices.set(device);
-      topology.listLinks(device).forEach(links::set);
+      for (int port = 0; port < topology.getPortCount(device); port++) {
+        links.set(topology.getEgressLink(device, port) >> 1);
+      }
     }
   }
 }

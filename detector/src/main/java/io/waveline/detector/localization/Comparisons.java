@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -63,19 +64,31 @@ final class Comparisons {
       evidence.isCompared = false;
       evidence.isDeferred = evidence.comparedGain >= AlternativeFits.MIN_TESTED_GAIN;
     }
+    List<Map.Entry<WindowEvidence, Long>> costs =
+        observation
+            .parallelism()
+            .mapElements(
+                FairOrder.interleaveByDevice(
+                    evidences.stream()
+                        .filter(evidence -> evidence.isDeferred && !evidence.isSelectionDeferred)
+                        .toList(),
+                    evidence -> evidence.link,
+                    observation.getTopology()),
+                evidence ->
+                    Map.entry(
+                        evidence,
+                        search.estimateCost(evidence)
+                            + AlternativeFits.estimatePairCost(evidence, fits.findPair(evidence))));
     List<WindowEvidence> searched =
-        budget.admitTasks(
-            Stage.ALTERNATIVES,
-            FairOrder.interleaveByDevice(
-                evidences.stream()
-                    .filter(evidence -> evidence.isDeferred && !evidence.isSelectionDeferred)
-                    .toList(),
-                evidence -> evidence.link,
-                observation.getTopology()),
-            evidence ->
-                search.estimateCost(evidence)
-                    + AlternativeFits.estimatePairCost(evidence, fits.findPair(evidence)),
-            (budget.getRemainingCount(Stage.ALTERNATIVES) - reservedCount) / 2);
+        budget
+            .admitTasks(
+                Stage.ALTERNATIVES,
+                costs,
+                Map.Entry::getValue,
+                (budget.getRemainingCount(Stage.ALTERNATIVES) - reservedCount) / 2)
+            .stream()
+            .map(Map.Entry::getKey)
+            .toList();
     List<Plan> plans =
         observation.parallelism().mapElements(searched, evidence -> createPlan(evidence, fits));
     observation

@@ -14,14 +14,14 @@ import java.util.stream.IntStream;
  * Compares the order in which switches with the same upper neighbors number their uplinks. If only
  * the lower end exports, two exchanged ifindexes contradict no record, but they break that pattern.
  */
-final class UplinkOrders {
+public final class UplinkOrders {
   private static final Map<Topology, List<Integer>> CACHE =
       Collections.synchronizedMap(new WeakHashMap<>());
 
   private UplinkOrders() {}
 
   /** Returns the switches whose order differs from that of over two thirds of their group. */
-  static List<Integer> findIrregularSwitches(Topology topology) {
+  public static List<Integer> findIrregularSwitches(Topology topology) {
     return CACHE.computeIfAbsent(topology, UplinkOrders::compareOrders);
   }
 

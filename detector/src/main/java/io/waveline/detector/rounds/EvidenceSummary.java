@@ -4,9 +4,11 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.LittleEndian;
 import io.waveline.detector.scoring.GroupHistograms;
+import io.waveline.window.Parallelism;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The summary of {@link Round#EVIDENCE}. When the flows exceed a byte limit, all hash limits of the
@@ -15,6 +17,7 @@ import java.util.List;
  */
 public final class EvidenceSummary {
   static final int MAX_FLOW_BYTES = 16 << 20;
+  private static final int FLOWS_PER_TASK = 4096;
 
   private final GroupHistograms histograms = new GroupHistograms();
   private final CounterMap levelCounts = new CounterMap();
@@ -26,6 +29,8 @@ public final class EvidenceSummary {
    * Each is followed by its rank: its hash over its hash limit, in the unit of the retained share.
    */
   private final List<byte[]> flows = new ArrayList<>();
+
+  private @Nullable List<OutlierFlow> decodedFlows;
 
   /** The factor on the query's hash limits, in units of 1 / {@link OutlierFlow#HASH_RANGE}. */
   private int retainedShare = OutlierFlow.HASH_RANGE;
@@ -66,7 +71,20 @@ public final class EvidenceSummary {
 
   /** Returns the flows of a merged summary in ascending order of hash. */
   public List<OutlierFlow> decodeFlows() {
-    return flows.stream().map(OutlierFlow::decode).toList();
+    return decodedFlows != null ? decodedFlows : decodeRange(0, flows.size());
+  }
+
+  /** Does the work of {@link #decodeFlows} on several threads. No flow may be added afterwards. */
+  public EvidenceSummary decodeInAdvance(Parallelism parallelism) {
+    decodedFlows =
+        parallelism.mapRanges(flows.size(), FLOWS_PER_TASK, this::decodeRange).stream()
+            .flatMap(List::stream)
+            .toList();
+    return this;
+  }
+
+  private List<OutlierFlow> decodeRange(int start, int end) {
+    return flows.subList(start, end).stream().map(OutlierFlow::decode).toList();
   }
 
   public byte[] encode() {

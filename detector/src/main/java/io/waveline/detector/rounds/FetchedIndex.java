@@ -15,6 +15,7 @@ public final class FetchedIndex implements LinkIndex {
   /** A page without links is null. */
   private final int[][] slotsByPage;
 
+  private final BitSet fetchedLinks = new BitSet();
   private final BitSet missedLinks = new BitSet();
   private int slotCount = EMPTY_SLOT + 1;
 
@@ -31,8 +32,10 @@ public final class FetchedIndex implements LinkIndex {
     return slot;
   }
 
-  public boolean containsLink(int link) {
-    return findSlot(link) != EMPTY_SLOT;
+  public BitSet findAbsentLinks(BitSet links) {
+    BitSet absentLinks = (BitSet) links.clone();
+    absentLinks.andNot(fetchedLinks);
+    return absentLinks;
   }
 
   public int getSlotCount() {
@@ -45,6 +48,7 @@ public final class FetchedIndex implements LinkIndex {
       slotsByPage[link >> PAGE_SHIFT] = new int[1 << PAGE_SHIFT];
     }
     slotsByPage[link >> PAGE_SHIFT][link & PAGE_MASK] = slotCount;
+    fetchedLinks.set(link);
     return slotCount++;
   }
 
