@@ -63,7 +63,8 @@ all of them were excluded, and the limit of half the members then readmitted som
 The cover also counts a member once that many accuse. Otherwise one reset of its connections would look like a repeated failure.
 
 **Lossy links between sites hurt more.** A round ends with the slowest of many connections, and there are more rounds. With 10% of the packets dropped, the backlog is still published. With 30%, four seeds left 6 to 21 windows
-unpublished, where at least three of them leave at most 2 without reducers. It is listed under known-32.
+unpublished, where at least three of them leave at most 2 without reducers. It is listed under known-32. Without reducers, the share of delayed seeds is unchanged: 6 of 60 left more than
+2 windows unpublished at 9c814a26, and 4 of 40 at 367c65ff. The worst left 31 against 8, after members had dropped out of the control log.
 
 **The control fields first preceded the query.** A node that has just been upgraded still gets the old localizer's requests, and would have parsed their query as those fields. They now follow it.
 

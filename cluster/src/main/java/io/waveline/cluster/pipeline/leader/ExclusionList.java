@@ -49,7 +49,7 @@ final class ExclusionList {
   private Set<Node> previousNodes = Set.of();
   private boolean isCongested;
 
-  /** A reset connection does not explain failed requests in two attempts in a row. */
+  /** Without congestion, a reset connection does not explain failures in two attempts in a row. */
   private boolean hasFailureSinceCommit;
 
   private Set<Integer> slowIds = Set.of();
@@ -166,7 +166,8 @@ final class ExclusionList {
     lastFailureTimesMs.values().removeIf(failureMs -> nowMs - failureMs >= REPEATED_FAILURE_MS);
     List<Integer> failedIds = failures.selectLikelyCauses();
     for (int memberId : failedIds) {
-      if (lastFailureTimesMs.put(memberId, nowMs) != null || hasFailureSinceCommit) {
+      if (lastFailureTimesMs.put(memberId, nowMs) != null
+          || (hasFailureSinceCommit && !isCongested)) {
         exclude(memberId, nowMs);
       }
     }
