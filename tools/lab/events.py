@@ -5,7 +5,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -70,6 +70,14 @@ class Event:
         percent = self.choose_parameter("loss_percent", [1, 5])
         counter = f"counter name {port.cable_end}" if counts_errors else ""
         with apply_rule(port, f"numgen random mod 100 < {percent} {counter} drop"):
+            time.sleep(DURATION_S)
+
+    def drop_packets_in_switch(self) -> None:
+        """Drops packets on every ingress port of the switch at the upper end of `link`."""
+        percent = self.choose_parameter("loss_percent", [2, 5])
+        with ExitStack() as rules:
+            for port in self.link.upper.device.ports:
+                rules.enter_context(apply_rule(port, f"numgen random mod 100 < {percent} drop"))
             time.sleep(DURATION_S)
 
     def drop_flows(self) -> None:
@@ -138,6 +146,9 @@ FAULTS: dict[str, Callable[[Event], None]] = {
     "flapping": Event.flap_link,
     "reduced_rate": lambda event: event.limit_rate(event.link.ports),
 }
+
+# The role of the failing switch, by the name of the event.
+SWITCH_FAILURES = {"lossy_spine": "spine", "lossy_aggregation": "agg", "lossy_rack": "tor"}
 
 OPERATIONS: dict[str, Callable[[Event], None]] = {
     "power_off": Event.power_off_host,

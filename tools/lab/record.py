@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from lab.counter_agent import COUNTER_SOURCE_PORT, SFLOW_PORT
-from lab.events import DURATION_S, FAULTS, OPERATIONS, Event
+from lab.events import DURATION_S, FAULTS, OPERATIONS, SWITCH_FAILURES, Event
 from lab.exporters import EXPORTERS, IPFIX_PORT, configure_sflow
 from lab.fabric import Device, Fabric
 from lab.host import WORKLOADS, Behavior
@@ -24,7 +24,8 @@ from lab.transfers import SlowTransfers
 
 WARM_UP_S = 90
 RECOVERY_S = 25
-EVENT_NAMES = [f"{tier}:{kind}" for tier in ("host", "core") for kind in FAULTS] + [*OPERATIONS]
+FAULT_NAMES = [f"{tier}:{kind}" for tier in ("host", "core") for kind in FAULTS]
+EVENT_NAMES = [*FAULT_NAMES, *SWITCH_FAILURES, *OPERATIONS]
 
 
 def parse_options() -> argparse.Namespace:
@@ -124,12 +125,18 @@ class Recording:
         tier, _, kind = name.rpartition(":")
         # An alarm could not be assigned to one of two close events on the same link.
         recent_links = [event["link"] for event in self.events[-4:]]
-        links = [link for link in self.fabric.links if link.is_host_link == (tier != "core")]
+        role = SWITCH_FAILURES.get(kind)
+        links = [
+            link
+            for link in self.fabric.links
+            if (link.upper.device.role == role if role else link.is_host_link == (tier != "core"))
+        ]
         link = self.generator.choice([link for link in links if link.name not in recent_links])
         print(f"event {len(self.events) + 1}: {kind} on {link.name}", flush=True)
         event = Event(link, self.generator, self.directory, self.host_processes)
         start_ms = time.time_ns() // 1_000_000
-        (FAULTS | OPERATIONS)[kind](event)
+        run_event = Event.drop_packets_in_switch if role else (FAULTS | OPERATIONS)[kind]
+        run_event(event)
         self.events.append(
             {
                 "link": link.name,
@@ -138,6 +145,7 @@ class Recording:
                 "end_ms": time.time_ns() // 1_000_000,
                 "parameters": event.parameters,
             }
+            | ({"device": link.upper.device.name} if role else {})
         )
 
     def write_truth(self) -> None:
@@ -149,7 +157,8 @@ class Recording:
             )
         truth = {key: value for key, value in vars(self.options).items() if key != "output"}
         truth["faults"] = faults
-        truth["non_faults"] = [event for event in self.events if event not in faults]
+        truth["switch_failures"] = [event for event in self.events if "device" in event]
+        truth["non_faults"] = [event for event in self.events if event["kind"] in OPERATIONS]
         (self.dataset / "truth.json").write_text(json.dumps(truth, indent=1))
 
     def record_dataset(self) -> None:

@@ -18,6 +18,8 @@ import io.waveline.simulator.scenario.TrafficSpec.ServiceSpec;
 import io.waveline.simulator.traffic.Disturbances;
 import io.waveline.simulator.traffic.Interval;
 import io.waveline.simulator.traffic.TrafficModel;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a scenario's events into their effects on traffic, routes, the inventory and export. */
 final class Timeline {
+  /** One or two failing ports are faults of their links. */
+  private static final int MIN_FAILING_PORT_COUNT = 3;
+
   private static final int[] ALL_UPLINKS = {};
 
   /** The part of the faults that no port counter reports. */
@@ -194,10 +199,9 @@ final class Timeline {
     if (fault.wholeSwitch()) {
       switchFailures.add(placed);
     }
-    Switch device = network.getUpperSwitch(placed.link());
     int[] links =
         fault.wholeSwitch()
-            ? device.listCables().map(cable -> cable / 2).toArray()
+            ? selectFailingLinks(placed.link(), fault.portFraction())
             : new int[] {placed.link()};
     boolean isSilent =
         SeededRandom.deriveFraction(
@@ -210,6 +214,15 @@ final class Timeline {
           faults.size(), link, placed.interval(), fault, isSilent && !isRenegotiated);
       faults.add(new PlacedEvent(placed.event(), link, network.getTier(link), placed.interval()));
     }
+  }
+
+  /** Returns consecutive ports of the switch above {@code link}, that of {@code link} included. */
+  private int[] selectFailingLinks(int link, double portFraction) {
+    IntList links = IntArrayList.toList(network.getUpperSwitch(link).listCables().map(cable -> cable / 2));
+    int count =
+        Math.min(links.size(), Math.max(MIN_FAILING_PORT_COUNT, (int) Math.round(portFraction * links.size())));
+    int fromIndex = Math.min(links.indexOf(link), links.size() - count);
+    return links.subList(fromIndex, fromIndex + count).toIntArray();
   }
 
   private void addSlowService(PlacedEvent placed, Effect.SlowService slow) {

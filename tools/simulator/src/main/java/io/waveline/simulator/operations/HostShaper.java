@@ -21,7 +21,7 @@ public record HostShaper(Effect.Direction direction, double rateFactor) implemen
               ~site.eventIndex(),
               cable / 2,
               site.interval(),
-              new Effect.Fault(direction, 0, rateFactor, 0, 1, 0, 1, 1, false),
+              new Effect.Fault(direction, 0, rateFactor, 0, 1, 0, 1, 1, false, false, 1),
               true);
     }
   }

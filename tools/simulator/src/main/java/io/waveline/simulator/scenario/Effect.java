@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(
       value = Effect.Fault.class,
-      names = {"loss", "reduced_rate", "latency", "blackhole", "flapping", "switch_failure"}),
+      names = {"loss", "reduced_rate", "latency", "blackhole", "flapping", "switch_failure", "line_card_failure", "forwarding_table_failure"}),
   @JsonSubTypes.Type(
       value = Effect.Incast.class,
       names = {"incast", "burst_incast", "rack_incast"}),
@@ -52,6 +52,9 @@ public sealed interface Effect {
    *
    * @param affectedFlows if positive, replaces {@code flowFraction} with the fraction that covers
    *     about this many exported flows a minute
+   * @param byDestination whether {@code flowFraction} selects the hosts to which packets go, as a
+   *     damaged forwarding table does, and not a hash of the flows
+   * @param portFraction the share of the switch's ports that fail together, as on one line card
    */
   record Fault(
       Direction direction,
@@ -62,7 +65,9 @@ public sealed interface Effect {
       double affectedFlows,
       double periodS,
       double dutyCycle,
-      boolean wholeSwitch)
+      boolean byDestination,
+      boolean wholeSwitch,
+      double portFraction)
       implements Effect {
     public Fault {
       requireFraction("loss_rate", lossRate);
@@ -72,6 +77,7 @@ public sealed interface Effect {
       requireRange("affected_flows", affectedFlows, 0, 1e9);
       requireRange("period_s", periodS, 0.01, 1e6);
       requireRange("duty_cycle", dutyCycle, 0.001, 1);
+      requireRange("port_fraction", portFraction, 0.001, 1);
     }
   }
 

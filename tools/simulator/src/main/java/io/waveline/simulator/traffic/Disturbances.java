@@ -126,6 +126,7 @@ public final class Disturbances {
               isRateReduced ? rateLimit : Double.POSITIVE_INFINITY,
               isSaturated ? Math.min(1, FULL_UTILIZATION * capacity / load) : 1,
               flowFraction,
+              fault.byDestination(),
               ServiceMasks.ALL);
       addCondition(directedLink, condition);
       addFaultCounters(directedLink, condition, fault, isSilent);

@@ -256,8 +256,7 @@ final class TcpModel {
             || cause == flow.exemptCause
             || progress.nowUs >= condition.interval().endUs()
             || !ServiceMasks.containsService(condition.serviceMask(), flow.service)
-            || (condition.flowFraction() < 1
-                && SeededRandom.deriveFraction(flow.id, cause) >= condition.flowFraction())) {
+            || !condition.selectsFlow(flow, isData)) {
           continue;
         }
         validUntilUs =

@@ -149,7 +149,9 @@ event_families:
     affected_flows: 0
     period_s: 1
     duty_cycle: 1
+    by_destination: false
     whole_switch: false
+    port_fraction: 1
   incast:
     senders: {log_integer: [20, 400]}
     block_bytes: {log_uniform: [1.0e+5, 8.0e+6]}
@@ -176,6 +178,20 @@ event_types:
     whole_switch: true
     direction: both
     loss_rate: {log_uniform: [0.02, 0.2]}
+  line_card_failure:
+    family: fault
+    target: {tier: {choice: [host, rack, spine]}}
+    whole_switch: true
+    port_fraction: {uniform: [0.2, 0.5]}
+    loss_rate: {choice: [{log_uniform: [0.02, 0.2]}, {log_uniform: [0.02, 0.2]}, 1]}
+  forwarding_table_failure:
+    family: fault
+    target: {tier: {choice: [rack, spine]}}
+    whole_switch: true
+    direction: both
+    loss_rate: 1
+    by_destination: true
+    flow_fraction: {log_uniform: [0.03, 0.3]}
   incast: {family: incast}
   burst_incast:
     family: incast
