@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 DEADLINE_MS = 120_000
+EXPORT_DELAY_MS = 25_000
 LAUNCHER = Path(__file__).parents[2] / "bin" / "waveline"
 
 JsonObject = dict[str, Any]
@@ -40,7 +41,24 @@ def describe_result(raised: JsonObject | None, event: JsonObject) -> str:
     if raised is None:
         return "-"
     kind = f"advisory {raised['cause']} of {len(raised['links'])}" if "links" in raised else "alarm"
-    return f"{kind} after {get_delay_ms(raised, event) / 1000:.0f} s"
+    prefix = "confirmed " if raised.get("confirmed") else ""
+    return f"{prefix}{kind} after {get_delay_ms(raised, event) / 1000:.0f} s"
+
+
+def score_switch_failure(failure: JsonObject, paging_events: list[JsonObject]) -> bool:
+    """Prints the events that page during `failure`, and tells whether that is its one advisory."""
+    matches = [
+        raised
+        for raised in paging_events
+        if failure["start_ms"] < raised["window"]["end_ms"] <= failure["end_ms"] + EXPORT_DELAY_MS
+    ]
+    results = ", ".join(describe_result(raised, failure) for raised in matches) or "-"
+    print(f"{failure['kind']:18} {failure['device']:9} {format_parameters(failure):46} {results}")
+    return [raised.get("device") for raised in matches] == [failure["device"]]
+
+
+def format_parameters(event: JsonObject) -> str:
+    return " ".join(f"{key}={value}" for key, value in event.get("parameters", {}).items())
 
 
 def score_dataset(dataset: Path, launcher: Path = LAUNCHER) -> int:
@@ -50,16 +68,17 @@ def score_dataset(dataset: Path, launcher: Path = LAUNCHER) -> int:
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         alarms = read_raised_events(Path(output_directory, "alarms.jsonl"))
         advisories = read_raised_events(Path(output_directory, "advisories.jsonl"))
+    confirmed = [advisory for advisory in advisories if advisory.get("confirmed")]
     truth = json.loads((dataset / "truth.json").read_text())
     faults = truth["faults"]
     events = sorted(faults + truth["non_faults"], key=lambda event: int(event["start_ms"]))
     for event in events:
-        parameters = " ".join(
-            f"{key}={value}" for key, value in event.get("parameters", {}).items()
-        )
+        parameters = format_parameters(event)
         label = f"fault, {event['hurt_flows']} hurt" if event in faults else "no fault"
-        result = describe_result(find_first_match(alarms + advisories, event), event)
+        result = describe_result(find_first_match(alarms + confirmed + advisories, event), event)
         print(f"{event['kind']:18} {event['link']:9} {parameters:28} {label:17} {result}")
+    failures = truth.get("switch_failures", [])
+    advised_count = sum(score_switch_failure(failure, alarms + confirmed) for failure in failures)
     false_alarms = [
         alarm for alarm in alarms if not any(is_match(alarm, fault) for fault in faults)
     ]
@@ -71,7 +90,8 @@ def score_dataset(dataset: Path, launcher: Path = LAUNCHER) -> int:
     advised = [fault for fault in missed if find_first_match(advisories, fault)]
     print(
         f"{dataset}: {len(faults) - len(missed)} of {len(faults)} faults with an alarm, "
-        f"{len(advised)} with only an advisory, {len(false_alarms)} false alarms"
+        f"{len(advised)} with only an advisory, {len(false_alarms)} false alarms, "
+        f"{advised_count} of {len(failures)} failing switches with one confirmed advisory"
     )
     return len(false_alarms)
 

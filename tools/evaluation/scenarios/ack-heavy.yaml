@@ -1,6 +1,6 @@
 # Every flow is also exported as ACKs, without flags. Expected: only the faults.
 version: 1
-forbidden_errors: [false_alarm, miss, unconfirmed, no_core_alarm]
+forbidden_errors: [false_alarm, false_confirmation, miss, unconfirmed, no_core_alarm]
 extends: random
 fabric: {regions: {choice: [1, 2]}, pods_per_region: 3, racks_per_pod: {integer: [4, 8]}, hosts_per_rack: {integer: [8, 16]}}
 export: {records_per_host_second: {log_uniform: [4, 14]}, interfaces: false}

@@ -1,6 +1,6 @@
 # A quarter of the flows are up to 300 times slower for no reason, and fill the tail. Expected: all faults named.
 version: 1
-forbidden_errors: [false_alarm, miss, unconfirmed, no_core_alarm]
+forbidden_errors: [false_alarm, false_confirmation, miss, unconfirmed, no_core_alarm]
 extends: small
 duration_s: 340
 traffic:

@@ -1,6 +1,6 @@
 # Congestion while 1.5% to 40% of the exporters are silent. Expected: no alarm.
 version: 1
-forbidden_errors: [false_alarm]
+forbidden_errors: [false_alarm, false_confirmation]
 extends: random
 duration_s: 400
 events:

@@ -1,6 +1,6 @@
 # A fault on a link whose incast has just ended. Expected: the past congestion does not excuse it.
 version: 1
-forbidden_errors: [false_alarm, miss, unconfirmed, no_core_alarm]
+forbidden_errors: [false_alarm, false_confirmation, miss, unconfirmed, no_core_alarm]
 extends: small
 duration_s: 340
 events:

@@ -1,6 +1,6 @@
 # Links that were drained through the quiet start return, and some of them are faulty. Expected: only the faults.
 version: 1
-forbidden_errors: [false_alarm, miss, no_alarm]
+forbidden_errors: [false_alarm, false_confirmation, miss, no_alarm]
 extends: random
 fabric: {regions: {choice: [1, 2]}, pods_per_region: 3, racks_per_pod: {integer: [4, 8]}, hosts_per_rack: {integer: [8, 16]}, planes: 4}
 export: {records_per_host_second: {log_uniform: [4, 14]}}

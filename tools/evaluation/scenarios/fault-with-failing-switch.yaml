@@ -1,6 +1,6 @@
 # A failing switch, and link faults elsewhere. Expected: the switch as one finding, and an alarm for each other link.
 version: 1
-forbidden_errors: [false_alarm, miss, unconfirmed, no_core_alarm, life_cycle]
+forbidden_errors: [false_alarm, false_confirmation, miss, unconfirmed, no_core_alarm, life_cycle]
 extends: random
 fabric: {regions: {choice: [1, 2]}, pods_per_region: 3, racks_per_pod: {integer: [4, 8]}, hosts_per_rack: {integer: [8, 16]}}
 export: {records_per_host_second: {log_uniform: [4, 14]}}

@@ -1,7 +1,7 @@
 # The hosts' own counters tell links that deliver nothing from hosts that have crashed or paused.
 version: 1
 duration_s: 200
-forbidden_errors: [false_alarm, miss, no_alarm]
+forbidden_errors: [false_alarm, false_confirmation, miss, no_alarm]
 fabric: {regions: 1, pods_per_region: 2, racks_per_pod: 6, hosts_per_rack: 8}
 export: {records_per_host_second: 30, port_counters: true, host_counters: true}
 events:

@@ -1,6 +1,6 @@
 # Incasts and elephants while 3% of the racks, or their datagrams, go missing. Expected: only the faults.
 version: 1
-forbidden_errors: [false_alarm, miss, no_alarm]
+forbidden_errors: [false_alarm, false_confirmation, miss, no_alarm]
 extends: random
 fabric: {regions: 1, pods_per_region: 6, racks_per_pod: 12, hosts_per_rack: 8}
 export: {records_per_host_second: {log_uniform: [4, 14]}}

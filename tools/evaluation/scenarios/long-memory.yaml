@@ -1,6 +1,6 @@
 # Faults in an export gap, behind long events, between route flaps and across a drain. Expected: only the faults.
 version: 1
-forbidden_errors: [false_alarm, miss, unconfirmed, no_core_alarm, life_cycle]
+forbidden_errors: [false_alarm, false_confirmation, miss, unconfirmed, no_core_alarm, life_cycle]
 duration_s: 1200
 fabric: {regions: 1, pods_per_region: 3, racks_per_pod: 8, hosts_per_rack: 4, planes: 4, parallel_cables: 2}
 traffic: {min_rto_ms: 200}

@@ -1,6 +1,6 @@
 # Bulk copies that sampling misses, and that lose packets in shallow queues. Expected: no alarm.
 version: 1
-forbidden_errors: [false_alarm]
+forbidden_errors: [false_alarm, false_confirmation]
 extends: small
 duration_s: 330
 fabric: {buffer_bytes: 3.0e+5, host_gbps: 25}

@@ -1,6 +1,6 @@
 # Mostly long-lived paced connections, so that a link's records are slices of few flows. Expected: only the faults.
 version: 1
-forbidden_errors: [false_alarm, miss, unconfirmed, no_core_alarm]
+forbidden_errors: [false_alarm, false_confirmation, miss, unconfirmed, no_core_alarm]
 extends: small
 duration_s: 340
 traffic:

@@ -1,6 +1,6 @@
 # Links that are down for one or two seconds in every 10 to 25. Expected: one alarm for each link.
 version: 1
-forbidden_errors: [false_alarm, miss, no_alarm, life_cycle]
+forbidden_errors: [false_alarm, false_confirmation, miss, no_alarm, life_cycle]
 extends: small
 duration_s: 340
 events:

@@ -1,6 +1,6 @@
 # One service with little variance, so that any difference between hosts is significant. Expected: no alarm.
 version: 1
-forbidden_errors: [false_alarm]
+forbidden_errors: [false_alarm, false_confirmation]
 extends: small
 duration_s: 340
 traffic:

@@ -1,6 +1,6 @@
 # 4,608 hosts with one or two records a second each. Expected: only the faults.
 version: 1
-forbidden_errors: [false_alarm, miss, unconfirmed, no_core_alarm]
+forbidden_errors: [false_alarm, false_confirmation, miss, unconfirmed, no_core_alarm]
 extends: random
 fabric: {regions: 3, pods_per_region: 8, racks_per_pod: 24, hosts_per_rack: 8, planes: 4, spines_per_plane: 8}
 export: {records_per_host_second: {uniform: [1, 2]}}

@@ -1,7 +1,7 @@
 # Firewalls, idle timeouts, scans and single pauses stall a host's flows, but are no blackholes.
 version: 1
 extends: cloud
-forbidden_errors: [false_alarm]
+forbidden_errors: [false_alarm, false_confirmation]
 duration_s: 300
 fabric: {regions: 2, pods_per_region: 3, racks_per_pod: 6, hosts_per_rack: 10}
 export: {records_per_host_second: 12}

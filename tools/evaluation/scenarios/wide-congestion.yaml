@@ -1,6 +1,6 @@
 # Congestion with wider ranges of buffers, sampling, senders and loss than the suites. Expected: no alarm.
 version: 1
-forbidden_errors: [false_alarm]
+forbidden_errors: [false_alarm, false_confirmation]
 extends: random
 duration_s: 380
 fabric: {buffer_bytes: {log_uniform: [2.0e+5, 2.4e+7]}, racks_per_pod: {integer: [4, 6]}}

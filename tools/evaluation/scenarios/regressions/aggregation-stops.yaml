@@ -1,5 +1,5 @@
 # An aggregation switch with one uplink stops twice. Expected: no alarm on its links.
-forbidden_errors: [false_alarm, life_cycle]
+forbidden_errors: [false_alarm, false_confirmation, life_cycle]
 version: 1
 duration_s: 130
 fabric: {regions: 1, pods_per_region: 3, racks_per_pod: {choice: [2, 4]}, hosts_per_rack: 6, planes: {choice: [1, 2]}, spines_per_plane: 1}

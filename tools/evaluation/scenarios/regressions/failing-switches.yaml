@@ -1,5 +1,5 @@
 # A switch loses packets on all its links, and later another link does. Expected: no alarm on the switch's links.
-forbidden_errors: [false_alarm, life_cycle]
+forbidden_errors: [false_alarm, false_confirmation, life_cycle]
 version: 1
 duration_s: 170
 fabric: {regions: 1, pods_per_region: 3, racks_per_pod: 3, hosts_per_rack: 6, planes: {choice: [2, 2, 4]}, spines_per_plane: {choice: [1, 2]}, opaque_fraction: {choice: [0, 0, 1]}, cabling: {rack_switches: {choice: [1, 1, 2]}}}

@@ -1,6 +1,6 @@
 # A host link adds the delay of the full queues that other links had before. Expected: an alarm.
 version: 1
-forbidden_errors: [false_alarm, miss, no_alarm]
+forbidden_errors: [false_alarm, false_confirmation, miss, no_alarm]
 extends: random
 duration_s: 260
 fabric: {regions: 1, pods_per_region: 2, racks_per_pod: 4, hosts_per_rack: 8, host_gbps: 10, buffer_bytes: 8000000}

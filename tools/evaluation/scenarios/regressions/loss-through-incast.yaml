@@ -1,6 +1,6 @@
 # A host link loses packets before, during and after an incast. Expected: its confirmed advisory stays open.
 version: 1
-forbidden_errors: [false_alarm, miss, unconfirmed, no_core_alarm, life_cycle]
+forbidden_errors: [false_alarm, false_confirmation, miss, unconfirmed, no_core_alarm, life_cycle]
 duration_s: 270
 fabric: {regions: 1, pods_per_region: 3, racks_per_pod: 4, hosts_per_rack: 8, planes: 4}
 traffic: {min_rto_ms: 200, mss_bytes: 1448}

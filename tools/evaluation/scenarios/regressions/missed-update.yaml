@@ -1,6 +1,6 @@
 # A fault or congestion beside a switch that reports no interfaces, and whose route update the feed has missed. Expected: no alarm on another link.
 version: 1
-forbidden_errors: [false_alarm]
+forbidden_errors: [false_alarm, false_confirmation]
 extends: random
 duration_s: 240
 fabric: {regions: 1, pods_per_region: 4, racks_per_pod: {integer: [3, 5]}, hosts_per_rack: {integer: [8, 12]}, planes: {choice: [2,3,4]}, spines_per_plane: 2}

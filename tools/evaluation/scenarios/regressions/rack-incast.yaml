@@ -1,6 +1,6 @@
 # An incast that fills all uplinks of a rack during a missed route update. Expected: no alarm.
 version: 1
-forbidden_errors: [false_alarm]
+forbidden_errors: [false_alarm, false_confirmation]
 extends: random
 duration_s: 480
 events:

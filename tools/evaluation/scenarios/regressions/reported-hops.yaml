@@ -1,6 +1,6 @@
 # A spine link that carries one rack's flows only, and elephants beside flapping. Expected: no alarm on another link.
 version: 1
-forbidden_errors: [false_alarm]
+forbidden_errors: [false_alarm, false_confirmation]
 extends: random
 fabric: {opaque_fraction: 1}
 export: {every_hop: true, interfaces: true, records_per_host_second: {log_uniform: [6, 20]}}

@@ -1,6 +1,6 @@
 # Elephants fill a link behind an opaque hash, which a later switch reports. Expected: no alarm on that link.
 version: 1
-forbidden_errors: [false_alarm]
+forbidden_errors: [false_alarm, false_confirmation]
 extends: random
 duration_s: 250
 fabric: {opaque_fraction: 1}

@@ -1,5 +1,5 @@
 # A switch loses packets on all its links, and later a rack switch below it does. Expected: no alarm on their links.
-forbidden_errors: [false_alarm, life_cycle]
+forbidden_errors: [false_alarm, false_confirmation, life_cycle]
 version: 1
 duration_s: 170
 fabric: {regions: 1, pods_per_region: 2, racks_per_pod: 4, hosts_per_rack: 6, planes: 2, spines_per_plane: 2}

@@ -1,6 +1,6 @@
 # The only uplinks of two racks block flows for 35 s. Expected: an alarm on each, although a switch could have stopped.
 version: 1
-forbidden_errors: [false_alarm, miss, no_alarm]
+forbidden_errors: [false_alarm, false_confirmation, miss, no_alarm]
 duration_s: 170
 fabric: {regions: 1, pods_per_region: 3, racks_per_pod: 3, hosts_per_rack: 6, planes: 1, spines_per_plane: 2}
 traffic: {min_rto_ms: 200, mss_bytes: 1448}

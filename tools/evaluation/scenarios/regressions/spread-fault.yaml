@@ -1,6 +1,6 @@
 # Weak faults behind opaque hashes, which raise the rates of the whole fabric. Expected: a link or a set for each.
 version: 1
-forbidden_errors: [false_alarm, miss, no_alarm]
+forbidden_errors: [false_alarm, false_confirmation, miss, no_alarm]
 extends: random
 duration_s: 260
 export: {records_per_host_second: {log_uniform: [6, 20]}}

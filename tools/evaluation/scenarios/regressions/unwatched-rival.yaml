@@ -1,6 +1,6 @@
 # A faulty link that has left the watchlist. Expected: no alarm on the next link of its flows.
 version: 1
-forbidden_errors: [false_alarm]
+forbidden_errors: [false_alarm, false_confirmation]
 extends: random
 events:
   - {type: blackhole, repeat: 2, start_s: {uniform: [180, 200]}}

@@ -19,6 +19,11 @@ class AdvisoryTest {
 
   private final TestFabric fabric = new TestFabric();
 
+  /** Returns the changes of an advisory that is raised, and later confirmed. */
+  static List<String> listConfirmationChanges(String advisory) {
+    return List.of(advisory + " raised", advisory + " CONFIRMED", advisory + " raised");
+  }
+
   /** Returns each advisory change so far as its cause, its links, and "raised" or the reason. */
   static List<String> listAdvisoryChanges(TestFabric fabric) {
     return fabric.verdicts.stream()
@@ -120,7 +125,8 @@ class AdvisoryTest {
                 .mapToObj(rack -> TestFabric.getUplinkId(rack, 1))
                 .toList();
     assertThat(listAdvisoryChanges(fabric.runWindows(20, HEALTHY)))
-        .containsExactly(advisory + " raised", advisory + " RECOVERED");
+        .containsExactly(
+            advisory + " raised", advisory + " CONFIRMED", advisory + " raised", advisory + " RECOVERED");
     assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.window.verdict.Symptom;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -19,7 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Naming waits for one active timeout only if flows that are not yet exported could be the cause.
  * An alarm or a confirmed advisory also waits for flows that start 10 s later, or 30 s for
- * blocking.
+ * blocking. Between switches, blocking is confirmed after 20 s.
  */
 @Tag("integration")
 class AlarmTimingTest {
@@ -43,7 +44,8 @@ class AlarmTimingTest {
         (isBlocking ? TestFabric.BLOCKING_ALARM_WINDOWS : TestFabric.ALARM_WINDOWS) - 2,
         impairment);
     assertThat(fabric.listAlarmChanges()).isEmpty();
-    assertThat(fabric.listConfirmedLinks()).isEmpty();
+    assertThat(fabric.listConfirmedLinks())
+        .isEqualTo((isBlocking && link.equals(UPLINK)) ? List.of(link) : List.of());
     fabric.runWindows(1, impairment).assertPaged(link);
   }
 
@@ -53,7 +55,13 @@ class AlarmTimingTest {
       String link, Consumer<Flow> impairment) {
     assertThat(fabric.runWindows(ACTIVE_TIMEOUT_WINDOWS, impairment).listAlarmChanges()).isEmpty();
     assertThat(fabric.listConfirmedLinks()).isEmpty();
-    fabric.runWindows(2, impairment).assertPaged(link);
+    fabric.runWindows(2, impairment);
+    if (link.equals(HOST_LINK)) {
+      // A host link needs a second win.
+      fabric.assertOnlySuspected(link);
+      fabric.runWindows(1, impairment);
+    }
+    fabric.assertPaged(link);
   }
 
   static Stream<Arguments> listImpairmentsThatNoQueueCauses() {

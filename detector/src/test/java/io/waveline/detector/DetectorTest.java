@@ -270,10 +270,10 @@ class DetectorTest {
   void endsAnAlarmWhoseIdIsGivenToAnotherCable() {
     fabric.promoteConfirmedFaults();
     String newId = "host" + (Integer.parseInt(HOST_LINK.substring("host".length())) + 1);
-    warmUp().runWindows(4, slowLink(HOST_LINK)).hostLinkIdOffset = 1;
+    warmUp().runWindows(5, slowLink(HOST_LINK)).hostLinkIdOffset = 1;
     assertThat(fabric.runWindows(1, slowLink(HOST_LINK)).listAlarmChanges())
         .startsWith(HOST_LINK + " raised", HOST_LINK + " DRAINED");
-    assertThat(fabric.runWindows(4, slowLink(HOST_LINK)).listAlarmChanges())
+    assertThat(fabric.runWindows(5, slowLink(HOST_LINK)).listAlarmChanges())
         .hasSize(3)
         .endsWith(newId + " raised");
   }

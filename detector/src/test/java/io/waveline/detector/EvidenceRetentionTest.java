@@ -28,7 +28,9 @@ class EvidenceRetentionTest {
   @Test
   void namesAWeakFaultWhoseRoutesFlap() {
     flapRoutes(12, 1, EvidenceRetentionTest::addRareTimeouts);
-    fabric.assertOnlyConfirmed(UPLINK);
+    fabric.assertOnlySuspected(UPLINK);
+    flapRoutes(TestFabric.LONG_LASTING_WINDOWS / 3, 1, EvidenceRetentionTest::addRareTimeouts);
+    fabric.assertPaged(UPLINK);
   }
 
   @Test

@@ -27,7 +27,7 @@ class FailingSwitchesTest {
   void namesOnlyTheLossySpineOfTwo(double timeoutShare) {
     useTwoSpines();
     runWindows(FAULT_WINDOW_COUNT, addTimeouts(timeoutShare));
-    assertThat(listAdvisories(fabric.verdicts)).containsExactly("SWITCH spine1");
+    assertOnlySwitch(fabric.verdicts, "spine1");
     assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
@@ -35,7 +35,7 @@ class FailingSwitchesTest {
   void raisesNoAlarmOnTheLinksOfASpineThatStopsForwarding() {
     useTwoSpines();
     runWindows(FAULT_WINDOW_COUNT, flow -> flow.isStalled = crossesSpine(flow, 1));
-    assertThat(listAdvisories(fabric.verdicts)).containsExactly("SWITCH spine1");
+    assertOnlySwitch(fabric.verdicts, "spine1");
     assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
@@ -54,10 +54,7 @@ class FailingSwitchesTest {
   void confirmsAMilderFaultOfAHostLinkWhileASpineIsLossy() {
     runWindows(16, HEALTHY);
     runLossySpineWithMilderFault(flow -> flow.hasHost(7));
-    fabric.assertOnlyConfirmed("host7");
-    assertThat(listAdvisories(fabric.verdicts))
-        .filteredOn(advisory -> advisory.startsWith("SWITCH"))
-        .containsExactly("SWITCH spine1");
+    assertConfirmedBesideSpine("host7");
   }
 
   /** The rack's other uplink leads to the lossy spine, so both of its uplinks are slow. */
@@ -66,7 +63,7 @@ class FailingSwitchesTest {
     String uplink = TestFabric.getUplinkId(2, 0);
     useTwoSpines();
     runLossySpineWithMilderFault(flow -> flow.crosses(uplink));
-    fabric.assertOnlyConfirmed(uplink);
+    assertConfirmedBesideSpine(uplink);
   }
 
   @Test
@@ -86,7 +83,7 @@ class FailingSwitchesTest {
     fabric.isGenerated = fabric.isGenerated.and(flow -> flow.source / HOSTS_PER_RACK != 2);
     fabric.runWindows(
         FAULT_WINDOW_COUNT, flow -> flow.isStalled = flow.destination / HOSTS_PER_RACK == 2);
-    assertThat(listAdvisories(fabric.verdicts)).containsExactly("SWITCH rack2");
+    assertOnlySwitch(fabric.verdicts, "rack2");
     assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
@@ -95,7 +92,7 @@ class FailingSwitchesTest {
     fabric.runWindows(12, HEALTHY).silentRack = 2;
     fabric.runWindows(
         FAULT_WINDOW_COUNT, flow -> flow.isStalled = flow.destination / HOSTS_PER_RACK == 2);
-    assertThat(listAdvisories(fabric.verdicts)).containsExactly("SWITCH rack2");
+    assertOnlySwitch(fabric.verdicts, "rack2");
   }
 
   @Test
@@ -113,8 +110,19 @@ class FailingSwitchesTest {
           flow.isStalled = crossesFirstLeaf(flow.data) || crossesFirstLeaf(flow.acks);
           flow.isExported = flow.data.hops().getFirst().leaf() != 0;
         });
-    assertThat(listAdvisories(paired.verdicts)).containsExactly("SWITCH t0");
+    assertOnlySwitch(paired.verdicts, "t0");
     assertThat(paired.listAlarmChanges()).isEmpty();
+  }
+
+  private void assertConfirmedBesideSpine(String link) {
+    assertThat(fabric.listConfirmedLinks())
+        .filteredOn(links -> !links.contains("spine1"))
+        .containsExactly(link);
+    assertThat(listAdvisories(fabric.verdicts))
+        .filteredOn(advisory -> advisory.startsWith("SWITCH"))
+        .containsOnly("SWITCH spine1")
+        .hasSizeLessThanOrEqualTo(2);
+    assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
   private void useTwoSpines() {
@@ -152,6 +160,12 @@ class FailingSwitchesTest {
 
   private static boolean crossesFirstLeaf(RedundantFabric.Path path) {
     return path.hops().stream().anyMatch(hop -> hop.leaf() == 0);
+  }
+
+  /** Asserts that all advisories name {@code device}, and that one of them is confirmed. */
+  private static void assertOnlySwitch(List<Verdict> verdicts, String device) {
+    assertThat(listAdvisories(verdicts)).containsOnly("SWITCH " + device).hasSizeLessThanOrEqualTo(2);
+    assertThat(TestFabric.listConfirmedLinks(verdicts)).hasSize(1);
   }
 
   /** Returns each raised advisory as its cause and its device. */

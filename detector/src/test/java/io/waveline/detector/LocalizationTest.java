@@ -104,8 +104,7 @@ class LocalizationTest {
 
     assertThat(fabric.listAlarmChanges()).isEmpty();
     assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
-        .containsExactly(
-            "LINK_SET [rack2-spine0, rack2-spine1, rack2-spine2, rack2-spine3] raised");
+        .isEqualTo(AdvisoryTest.listConfirmationChanges("LINK_SET [rack2-spine0, rack2-spine1, rack2-spine2, rack2-spine3]"));
   }
 
   @Test

@@ -22,8 +22,23 @@ class MildHostLinkFaultTest {
   private static final int WINDOWS_PER_MINUTE = 12;
 
   @Test
-  void namesADelayOfOneMillisecondPerRoundTrip() {
-    assertConfirmed(delayFlows(1, flow -> flow.hasHost(HOST)), Symptom.LATENCY);
+  void namesADelayOfTwoMillisecondsPerRoundTrip() {
+    assertConfirmed(delayFlows(2, flow -> flow.hasHost(HOST)), Symptom.LATENCY);
+  }
+
+  /** Bursts delay flows as much. */
+  @Test
+  void namesADelayOfOneMillisecondAndConfirmsItWithinTenMinutes() {
+    Consumer<Flow> delay = delayFlows(1, flow -> flow.hasHost(HOST));
+    TestFabric fabric = new TestFabric().runWindows(WINDOWS_PER_MINUTE, HEALTHY);
+    fabric.runWindows(WINDOWS_PER_MINUTE, delay).assertOnlySuspected("host" + HOST);
+    assertThat(fabric.verdicts)
+        .flatExtracting(Verdict::advisoryChanges)
+        .last()
+        .extracting(AdvisoryChange::symptom)
+        .isEqualTo(Symptom.LATENCY);
+
+    fabric.runWindows(TestFabric.LONG_LASTING_WINDOWS - WINDOWS_PER_MINUTE, delay).assertOnlyConfirmed("host" + HOST);
   }
 
   /** The lowest probability gives about 6% of the flows of {@link TestFabric} a timeout. */

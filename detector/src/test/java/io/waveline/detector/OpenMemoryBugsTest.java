@@ -44,7 +44,14 @@ class OpenMemoryBugsTest {
 
   @Test
   void namesAGradualFaultOfAHostLinkWithinTwoMinutesOfTheSizeThatIsNamedAsAStep() {
-    assertRampIsNamedLikeStep(HOST_LINK, 0.5);
+    TestFabric stepped = runStep(HOST_LINK, 0.5);
+    stepped.assertOnlySuspected(HOST_LINK);
+    runRamp(HOST_LINK, 0.5);
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .contains("SUSPECTED_FAULT [" + HOST_LINK + "] raised");
+
+    fabric.runWindows(TestFabric.LONG_LASTING_WINDOWS, delayFlows(0.5, flow -> flow.hasHost(HOST)));
+    assertPaged(HOST_LINK);
   }
 
   @Test
@@ -61,16 +68,23 @@ class OpenMemoryBugsTest {
   }
 
   private void assertRampIsNamedLikeStep(String link, double delayMs) {
+    runStep(link, delayMs).assertPaged(link);
+    runRamp(link, delayMs);
+    assertPaged(link);
+  }
+
+  private TestFabric runStep(String link, double delayMs) {
     TestFabric stepped = new TestFabric();
     stepped.spineRegion = fabric.spineRegion;
-    stepped.runWindows(50, HEALTHY).runWindows(24, delayFlows(delayMs, flow -> flow.crosses(link)));
-    stepped.assertPaged(link);
+    return stepped.runWindows(50, HEALTHY).runWindows(24, delayFlows(delayMs, flow -> flow.crosses(link)));
+  }
+
+  private void runRamp(String link, double delayMs) {
     fabric.runWindows(50, HEALTHY);
     for (int step = 1; step <= 20; step++) {
       fabric.runWindows(
           step < 20 ? 12 : 24, delayFlows(delayMs * step / 20, flow -> flow.crosses(link)));
     }
-    assertPaged(link);
   }
 
   @Test
@@ -102,7 +116,7 @@ class OpenMemoryBugsTest {
     AlarmReviewTest.runIncast(fabric, HEALTHY);
     assertThat(fabric.listAlarmChanges())
         .as(STALE_ALARM)
-        .containsExactly("host20 raised", "host20 INCONCLUSIVE");
+        .containsExactly("host20 raised", "host20 RELOCALIZED");
   }
 
   @Test

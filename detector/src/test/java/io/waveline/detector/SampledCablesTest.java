@@ -52,6 +52,10 @@ final class SampledCablesTest {
     fabric.runWindows(HEALTHY_WINDOWS, HEALTHY).runWindows(20, losePackets("h7-1 down", 0.08));
     assertThat(fabric.listAlarmChanges()).isEmpty();
     assertThat(fabric.listAdvisories()).containsOnly("SUSPECTED_FAULT [h7-1]");
+    assertThat(TestFabric.listConfirmedLinks(fabric.verdicts)).isEmpty();
+
+    fabric.runWindows(TestFabric.LONG_LASTING_WINDOWS, losePackets("h7-1 down", 0.08));
+    assertThat(fabric.listAlarmChanges()).isEmpty();
     assertThat(TestFabric.listConfirmedLinks(fabric.verdicts)).containsExactly("h7-1");
   }
 
@@ -112,7 +116,8 @@ final class SampledCablesTest {
               flow.endMs += (flow.crossesLink("t3-s0-0") && second < 2) ? 1000 * (2 - second) : 0;
             });
     assertThat(fabric.listAlarmChanges()).containsExactly("t3-s0-0 raised");
-    assertThat(fabric.listAdvisories()).containsExactly("SUSPECTED_FAULT [t3-s0-0]");
+    // The advisory is raised again when it is confirmed.
+    assertThat(fabric.listAdvisories()).containsExactly("SUSPECTED_FAULT [t3-s0-0]", "SUSPECTED_FAULT [t3-s0-0]");
   }
 
   @Test

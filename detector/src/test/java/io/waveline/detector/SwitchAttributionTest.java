@@ -91,7 +91,8 @@ class SwitchAttributionTest {
   void anAlarmFromDeficitsOutlastsTopologyChanges() {
     fabric.promoteConfirmedFaults();
     fabric.spinesExport = true;
-    fabric.runWindows(10, HEALTHY).runWindows(6, SwitchAttributionTest::losePackets);
+    fabric.runWindows(10, HEALTHY).runWindows(TestFabric.LONG_LASTING_WINDOWS, SwitchAttributionTest::losePackets);
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
     for (int window = 0; window < 24; window++) {
       fabric.runWindows(1, SwitchAttributionTest::losePackets).idleHostCount++;
     }
@@ -105,7 +106,8 @@ class SwitchAttributionTest {
     fabric.reportsInterfaces = false;
     fabric.workerCount = 3;
     fabric.runWindows(10, HEALTHY);
-    fabric.runWindows(5, SwitchAttributionTest::losePackets).assertOnlyConfirmed(UPLINK);
+    fabric.runWindows(5, SwitchAttributionTest::losePackets).assertOnlySuspected(UPLINK);
+    fabric.runWindows(TestFabric.LONG_LASTING_WINDOWS, SwitchAttributionTest::losePackets).assertOnlyConfirmed(UPLINK);
     List<String> changes = listAdvisoryChanges(fabric);
     assertThat(listAdvisoryChanges(fabric.runWindows(25, SwitchAttributionTest::losePackets)))
         .isEqualTo(changes);
@@ -221,7 +223,7 @@ class SwitchAttributionTest {
     Consumer<Flow> delay = TestFabric.delayFlows(flow -> flow.hasHost(HOST));
     assertThat(runPolledWindows(12, HEALTHY).runWindows(5, delay).listConfirmedLinks()).isEmpty();
     utilization = fullWindowCount;
-    assertThat(runPolledWindows(1, delay).listConfirmedLinks())
+    assertThat(runPolledWindows(2, delay).listConfirmedLinks())
         .hasSize(expectedConfirmedCount)
         .allMatch("host2"::equals);
     assertThat(fabric.listAlarmChanges()).isEmpty();

@@ -30,6 +30,7 @@ import io.waveline.window.Parallelism;
 import io.waveline.window.WindowContext;
 import io.waveline.window.WindowMaintenance;
 import io.waveline.window.verdict.InputProblem;
+import io.waveline.window.verdict.Signature;
 import io.waveline.window.verdict.Verdict;
 import java.io.IOException;
 import java.io.InputStream;
@@ -61,6 +62,9 @@ final class TestFabric {
   static final int ALARM_WINDOWS = 3;
 
   static final int BLOCKING_ALARM_WINDOWS = 7;
+
+  /** The windows after which an impairment that everyday load imitates is confirmed. */
+  static final int LONG_LASTING_WINDOWS = 123;
 
   private static final long START_MS = 1_800_000_000_000L;
   private static final int FLOWS_PER_WINDOW = 1500;
@@ -99,7 +103,6 @@ final class TestFabric {
   AnalysisSettings settings = AnalysisSettings.DEFAULT;
 
   /** Applies only with one worker. */
-  private AlarmPolicy policy = AlarmPolicy.DEFAULT;
 
   /** Multiplies the speeds in the inventory. */
   double speedFactor = 1;
@@ -324,14 +327,21 @@ final class TestFabric {
    * then use any link and fault.
    */
   TestFabric promoteConfirmedFaults() {
-    policy =
-        (evidence, state) -> {
-          Decision decision = AlarmPolicy.DEFAULT.decide(evidence, state);
-          return decision.level() == Decision.Level.CONFIRMED
-              ? decision.withLevel(Decision.Level.ALARM)
-              : decision;
-        };
+    return promoteSignatures(Signature.values());
+  }
+
+  TestFabric promoteSignatures(Signature... signatures) {
+    settings = AnalysisSettings.withDefaults(null, null, null, null, settings.modelLagWindows(), List.of(signatures));
     return this;
+  }
+
+  /** Asserts an unconfirmed {@code suspected_fault} of {@code link}, and that nothing has paged. */
+  void assertOnlySuspected(String link) {
+    assertThat(AdvisoryTest.listAdvisoryChanges(this))
+        .last()
+        .isEqualTo("SUSPECTED_FAULT [" + link + "] raised");
+    assertThat(listConfirmedLinks()).as("confirmed advisories").isEmpty();
+    assertThat(listAlarmChanges()).as("alarms").isEmpty();
   }
 
   /** Returns the subjects of the latest window's input problem of {@code kind}. */
@@ -444,7 +454,7 @@ final class TestFabric {
     WindowContext context = createContext();
     WindowResult result =
         workerCount == 1
-            ? new WindowAnalyzer(parallelism, policy)
+            ? new WindowAnalyzer(parallelism)
                 .analyzeWindow(context, checkpoint, batches, WindowWorker::addBatch)
             : streamedWindows.analyzeWindow(context, history, checkpoint, batches);
     previousTopology = context.topology();

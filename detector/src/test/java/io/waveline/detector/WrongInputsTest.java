@@ -32,8 +32,7 @@ class WrongInputsTest {
     fabric.runWindows(12, HEALTHY).runWindows(8, WrongInputsTest::stallUpwardFlow);
     assertThat(fabric.listAlarmChanges()).isEmpty();
     assertThat(listAdvisoryChanges(fabric))
-        .containsExactly(
-            "LINK_SET [rack2-spine0, rack2-spine1, rack2-spine2, rack2-spine3] raised");
+        .isEqualTo(AdvisoryTest.listConfirmationChanges("LINK_SET [rack2-spine0, rack2-spine1, rack2-spine2, rack2-spine3]"));
     assertThat(fabric.listProblemSubjects(InputProblem.Kind.CONTRADICTED_PORTS))
         .containsExactly("rack2");
   }
@@ -46,7 +45,7 @@ class WrongInputsTest {
         .runWindows(8, flow -> flow.isStalled = flow.sendsDataOver(UPLINK));
     assertThat(fabric.listAlarmChanges()).isEmpty();
     assertThat(listAdvisoryChanges(fabric))
-        .containsExactly("LINK_SET [rack2-spine1, rack2-spine2] raised");
+        .isEqualTo(AdvisoryTest.listConfirmationChanges("LINK_SET [rack2-spine1, rack2-spine2]"));
   }
 
   @Test

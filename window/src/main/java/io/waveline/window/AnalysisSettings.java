@@ -6,6 +6,8 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Windows;
+import io.waveline.window.verdict.Signature;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,20 +22,30 @@ import org.jspecify.annotations.Nullable;
  * @param modelLagWindows 1 scores a window with what was learned up to the window before. 2 lets
  *     workers count a window while the one before is concluded, but reacts a window later. 0
  *     selects 2 for large windows and fabrics only (journal/decisions/lagged-model.md).
+ * @param promotedSignatures those whose confirmed {@code suspected_fault} is an alarm instead. It
+ *     is empty by default, because other events imitate these faults, and is for an operator who
+ *     has found them rare in their fabric (journal/decisions/confirmed-advisories.md)
  */
 public record AnalysisSettings(
     long convergenceBoundMs,
     long clockBoundMs,
     long routingLookbackMs,
     long silentExporterTimeoutMs,
-    int modelLagWindows) {
+    int modelLagWindows,
+    List<Signature> promotedSignatures) {
   /**
    * The version of the analysis rules, which changes whenever verdicts do. Every digest covers it.
    */
   public static final int ANALYSIS_VERSION = 17;
 
+  /** Members with an earlier analysis version cannot decode {@link #promotedSignatures}. */
+  public static final int MIN_LOG_VERSION_WITH_PROMOTIONS = 17;
+
   /** The version of the settings' encoding, which is part of the control log. */
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+
+  /** Lacks {@link #promotedSignatures}, and is written while there are none. */
+  private static final int UNPROMOTED_FORMAT_VERSION = 3;
 
   /**
    * Lacks {@link #modelLagWindows}. It is written for the default lag, so earlier releases read it.
@@ -49,7 +61,7 @@ public record AnalysisSettings(
   private static final int MAX_SERIAL_LINK_COUNT = 500_000;
 
   public static final AnalysisSettings DEFAULT =
-      new AnalysisSettings(1_000, 250, 180_000, 86_400_000, 0);
+      new AnalysisSettings(1_000, 250, 180_000, 86_400_000, 0, List.of());
 
   @JsonCreator(mode = JsonCreator.Mode.DISABLED)
   public AnalysisSettings {
@@ -58,22 +70,53 @@ public record AnalysisSettings(
     requireRange("routing_lookback_ms", routingLookbackMs, 10_000, 3_600_000);
     requireRange("silent_exporter_timeout_ms", silentExporterTimeoutMs, 60_000, 30 * 86_400_000L);
     requireRange("model_lag_windows", modelLagWindows, 0, 2);
+    if (promotedSignatures.stream().anyMatch(Objects::isNull)) {
+      throw new InvalidInputException("promoted_signatures must not contain null");
+    }
+    promotedSignatures = promotedSignatures.stream().distinct().sorted().toList();
+  }
+
+  /** Creates settings without promoted signatures. */
+  public AnalysisSettings(
+      long convergenceBoundMs,
+      long clockBoundMs,
+      long routingLookbackMs,
+      long silentExporterTimeoutMs,
+      int modelLagWindows) {
+    this(convergenceBoundMs, clockBoundMs, routingLookbackMs, silentExporterTimeoutMs, modelLagWindows, List.of());
   }
 
   /** Returns settings with the default in place of each null. */
+  public static AnalysisSettings withDefaults(
+      @Nullable Long convergenceBoundMs,
+      @Nullable Long clockBoundMs,
+      @Nullable Long routingLookbackMs,
+      @Nullable Long silentExporterTimeoutMs,
+      @Nullable Integer modelLagWindows) {
+    return withDefaults(
+        convergenceBoundMs,
+        clockBoundMs,
+        routingLookbackMs,
+        silentExporterTimeoutMs,
+        modelLagWindows,
+        null);
+  }
+
   @JsonCreator
   public static AnalysisSettings withDefaults(
       @JsonProperty("convergence_bound_ms") @Nullable Long convergenceBoundMs,
       @JsonProperty("clock_bound_ms") @Nullable Long clockBoundMs,
       @JsonProperty("routing_lookback_ms") @Nullable Long routingLookbackMs,
       @JsonProperty("silent_exporter_timeout_ms") @Nullable Long silentExporterTimeoutMs,
-      @JsonProperty("model_lag_windows") @Nullable Integer modelLagWindows) {
+      @JsonProperty("model_lag_windows") @Nullable Integer modelLagWindows,
+      @JsonProperty("promoted_signatures") @Nullable List<Signature> promotedSignatures) {
     return new AnalysisSettings(
         Objects.requireNonNullElse(convergenceBoundMs, DEFAULT.convergenceBoundMs),
         Objects.requireNonNullElse(clockBoundMs, DEFAULT.clockBoundMs),
         Objects.requireNonNullElse(routingLookbackMs, DEFAULT.routingLookbackMs),
         Objects.requireNonNullElse(silentExporterTimeoutMs, DEFAULT.silentExporterTimeoutMs),
-        Objects.requireNonNullElse(modelLagWindows, DEFAULT.modelLagWindows));
+        Objects.requireNonNullElse(modelLagWindows, DEFAULT.modelLagWindows),
+        Objects.requireNonNullElse(promotedSignatures, DEFAULT.promotedSignatures));
   }
 
   /** Returns the lag of the model, 1 or 2, after a window of {@code recordCount} records. */
@@ -103,28 +146,44 @@ public record AnalysisSettings(
   }
 
   public void writeTo(BinaryWriter writer) {
-    boolean hasDefaultLag = modelLagWindows == DEFAULT.modelLagWindows;
+    int version = selectFormatVersion();
     writer
-        .writeByte(hasDefaultLag ? DEFAULT_LAG_FORMAT_VERSION : FORMAT_VERSION)
+        .writeByte(version)
         .writeVarLong(convergenceBoundMs)
         .writeVarLong(clockBoundMs)
         .writeVarLong(routingLookbackMs)
         .writeVarLong(silentExporterTimeoutMs);
-    if (!hasDefaultLag) {
+    if (version > DEFAULT_LAG_FORMAT_VERSION) {
       writer.writeByte(modelLagWindows);
+    }
+    if (version > UNPROMOTED_FORMAT_VERSION) {
+      writer.writeList(promotedSignatures, (signature, _) -> writer.writeString(signature.name()));
     }
   }
 
+  private int selectFormatVersion() {
+    if (!promotedSignatures.isEmpty()) {
+      return FORMAT_VERSION;
+    }
+    return modelLagWindows == DEFAULT.modelLagWindows
+        ? DEFAULT_LAG_FORMAT_VERSION
+        : UNPROMOTED_FORMAT_VERSION;
+  }
+
   public static AnalysisSettings readFrom(BinaryReader reader) {
-    boolean hasDefaultLag = reader.getBuffer()[reader.getPosition()] == DEFAULT_LAG_FORMAT_VERSION;
-    reader.requireVersion(
-        "analysis settings", hasDefaultLag ? DEFAULT_LAG_FORMAT_VERSION : FORMAT_VERSION);
+    int version =
+        Math.clamp(
+            reader.getBuffer()[reader.getPosition()], DEFAULT_LAG_FORMAT_VERSION, FORMAT_VERSION);
+    reader.requireVersion("analysis settings", version);
     return new AnalysisSettings(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        hasDefaultLag ? DEFAULT.modelLagWindows : reader.readByte());
+        version > DEFAULT_LAG_FORMAT_VERSION ? reader.readByte() : DEFAULT.modelLagWindows,
+        version > UNPROMOTED_FORMAT_VERSION
+            ? reader.readList(_ -> Signature.valueOf(reader.readString()))
+            : DEFAULT.promotedSignatures);
   }
 
   private static void requireRange(String name, long value, long minimum, long maximum) {

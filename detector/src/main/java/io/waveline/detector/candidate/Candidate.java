@@ -364,6 +364,7 @@ public final class Candidate implements CandidateView {
     }
     location.renumberLinks(change::mapLink);
     episode.hostPairs.clearPairs();
+    episode.blockedPaths.clearCounts();
     episode.establishedCause = null;
     episode.siblings.changeTopology(link, change);
     link = change.mapLink(link);

@@ -115,6 +115,19 @@ public record CandidateUpdater(Watchlist watchlist, Observation observation) {
     candidate.getEpisode().forwardingEvidence += (float) evidence;
   }
 
+  /** Call this for a candidate whose fit blocks flows. */
+  public void addBlockedPaths(Candidate candidate, WindowEvidence evidence) {
+    candidate.getEpisode().blockedPaths.addWindow(evidence, observation.getTopology());
+  }
+
+  /** Removes the sampled flows that began before {@code timeMs}. */
+  public void trimSample(Candidate candidate, long timeMs) {
+    LinkSample sample = candidate.getSample();
+    if (sample != null) {
+      sample.removeFlowsBefore(timeMs);
+    }
+  }
+
   public void setPolicyState(Candidate candidate, PolicyState state) {
     candidate.getEpisode().policyState = state;
   }

@@ -50,6 +50,7 @@ public final class Episode {
   final HostPairs hostPairs = new HostPairs();
 
   final SiblingEvidence siblings = new SiblingEvidence();
+  final BlockedPaths blockedPaths = new BlockedPaths();
   int windowCount;
 
   /** Whether the fabric's traffic was far from its baseline in any of the windows. */
@@ -130,6 +131,10 @@ public final class Episode {
 
   public SiblingEvidence getSiblings() {
     return siblings;
+  }
+
+  public BlockedPaths getBlockedPaths() {
+    return blockedPaths;
   }
 
   public LoadSums getLoad(int direction) {
@@ -229,6 +234,7 @@ public final class Episode {
       establishedCause.writeTo(writer);
     }
     writer.writeFloat(forwardingEvidence);
+    blockedPaths.writeTo(writer);
   }
 
   static Episode readFrom(BinaryReader reader, int version) {
@@ -258,6 +264,9 @@ public final class Episode {
       episode.establishedCause = reader.readBoolean() ? EstablishedCause.readFrom(reader) : null;
     }
     episode.forwardingEvidence = version > 10 ? reader.readFloat() : 0;
+    if (version > 12) {
+      episode.blockedPaths.addFrom(reader);
+    }
     return episode;
   }
 }

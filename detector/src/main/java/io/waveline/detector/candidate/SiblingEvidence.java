@@ -82,6 +82,14 @@ public final class SiblingEvidence {
         : 0;
   }
 
+  boolean isSlow(int group, int index) {
+    return getSum(group, index) <= -SLOW_SIBLING_EVIDENCE;
+  }
+
+  boolean isHealthy(int group, int index) {
+    return getSum(group, index) >= MAX_SIBLING_EVIDENCE;
+  }
+
   public Vote countVotes(int group) {
     return countVotes(group, _ -> true);
   }

@@ -3,6 +3,7 @@ package io.waveline.detector.candidate;
 import io.waveline.detector.attribution.causes.CountCause;
 import io.waveline.detector.candidate.SiblingEvidence.Vote;
 import io.waveline.fabric.Topology;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Splits the votes of a switch's links by the tier that they lead to. */
@@ -33,6 +34,32 @@ public final class SlowTiers {
                       countVotes(candidate, end, false, topology).evidence());
             })
         .map(end -> 2 * candidate.getLink() + end);
+  }
+
+  /** Returns the links of the switch at {@code end} that certainly lack the candidate's impairment. */
+  public static IntStream listHealthyLinks(Candidate candidate, int end, Topology topology) {
+    int[] siblings = Siblings.listSiblings(topology, candidate.getLink(), end);
+    return IntStream.range(0, siblings.length)
+        .filter(index -> candidate.getEpisode().siblings.isHealthy(end, index))
+        .map(index -> siblings[index] >> 1);
+  }
+
+  /**
+   * Returns the links of the switch at {@code end} that a failure of it spares: the healthy ones,
+   * and in a tier that has some, all that are not slow.
+   */
+  public static IntStream listSparedLinks(Candidate candidate, int end, Topology topology) {
+    int device = Siblings.getEndDevice(topology, candidate.getLink(), end);
+    int[] siblings = Siblings.listSiblings(topology, candidate.getLink(), end);
+    // By the end of a link that is at the switch: whether such a link is healthy.
+    boolean[] hasHealthyLink = new boolean[2];
+    IntUnaryOperator findEnd = link -> Siblings.getEndDevice(topology, link, 0) == device ? 0 : 1;
+    listHealthyLinks(candidate, end, topology)
+        .forEach(link -> hasHealthyLink[findEnd.applyAsInt(link)] = true);
+    return IntStream.range(0, siblings.length)
+        .filter(index -> !candidate.getEpisode().siblings.isSlow(end, index))
+        .map(index -> siblings[index] >> 1)
+        .filter(link -> link != candidate.getLink() && hasHealthyLink[findEnd.applyAsInt(link)]);
   }
 
   /**

@@ -92,7 +92,7 @@ public final class DeficitMonitor {
             estimatePriorityLimit(records, recordCount),
             selectFocusedSwitches(sites, context.topology()));
 
-    LossLocator.Result result = LossLocator.locateLosses(sites, budget);
+    LossLocator.Result result = LossLocator.locateLosses(sites, context.topology(), budget);
     lossySites = result.sites().stream().filter(site -> site != Site.FABRIC.encode(0)).toList();
     return result.losses();
   }

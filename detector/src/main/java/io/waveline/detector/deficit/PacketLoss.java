@@ -6,7 +6,9 @@ import java.util.List;
 /**
  * Packets that go missing on a link between switches, through a fault or in its queue.
  *
- * @param alternativeLinks the other directed links that explain the deficits about as well
+ * @param device the switch that loses packets on several ports, or else {@code Topology.NONE}
+ * @param alternativeLinks the other directed links that explain the deficits about as well, or the
+ *     other lossy ports of {@code device}
  * @param evidence the log-likelihood ratio against healthy links, in nats
  * @param margin the same against the best other link
  * @param counts the compared flows since the onset, those with a deficit, and their healthy number
@@ -16,6 +18,7 @@ import java.util.List;
  */
 public record PacketLoss(
     int directedLink,
+    int device,
     List<Integer> alternativeLinks,
     double evidence,
     double margin,

@@ -2,6 +2,7 @@ package io.waveline.detector.deficit;
 
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -71,8 +72,21 @@ enum Site {
 
   /** Returns what is subtracted from the score of {@code site}, in nats. */
   static double getPriorCost(int site, Topology topology) {
+    return isCoreSwitch(site, topology) ? CORE_SWITCH_COST : 0;
+  }
+
+  /** Returns whether {@code site} is the input or the output of a switch above the racks. */
+  static boolean isCoreSwitch(int site, Topology topology) {
     int index = getIndex(site);
-    boolean isSwitch = site == SWITCH_INPUT.encode(index) || site == SWITCH_OUTPUT.encode(index);
-    return isSwitch && topology.getTier(index) > 1 ? CORE_SWITCH_COST : 0;
+    return (site == SWITCH_INPUT.encode(index) || site == SWITCH_OUTPUT.encode(index))
+        && topology.getTier(index) > 1;
+  }
+
+  /** Returns the directed links of the input or the output of a switch. */
+  static IntStream listPorts(int site, Topology topology) {
+    int device = getIndex(site);
+    return topology
+        .listEgressLinks(device)
+        .map(link -> site == SWITCH_INPUT.encode(device) ? link ^ 1 : link);
   }
 }

@@ -19,6 +19,9 @@ final class DeferredFits {
   /** Until then, several causes and advisories depend on how long the flows have been slow. */
   private static final int MIN_EPISODE_WINDOW_COUNT = 6;
 
+  /** The policy needs the fits of a switch that drops packets, until it can have confirmed that. */
+  private static final int MIN_SWITCH_WINDOW_COUNT = 24;
+
   private DeferredFits() {}
 
   /** Returns whether the candidate needs no fit in this window. */
@@ -45,7 +48,10 @@ final class DeferredFits {
       Assessment assessment, Conclusion conclusion, Observation observation) {
     boolean isOpen =
         conclusion.kind() == Conclusion.Kind.LINK_FAULT
-            || assessment.candidate().getEpisode().getWindowCount() < MIN_EPISODE_WINDOW_COUNT
+            || assessment.candidate().getEpisode().getWindowCount()
+                < (conclusion.kind() == Conclusion.Kind.SWITCH && conclusion.symptom().dropsPackets()
+                    ? MIN_SWITCH_WINDOW_COUNT
+                    : MIN_EPISODE_WINDOW_COUNT)
             || (assessment.revision().isPresent()
                 && conclusion.kind() != Conclusion.Kind.OTHER_CAUSE);
     return assessment

@@ -1,15 +1,22 @@
 package io.waveline.detector.inference;
 
+import io.waveline.common.Windows;
 import io.waveline.detector.conclusion.Conclusion;
+import io.waveline.detector.conclusion.LocatedConclusion;
+import io.waveline.detector.lifecycle.Advisories;
+import io.waveline.detector.lifecycle.Advisories.SwitchAdvisory;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.observation.Observation;
+import io.waveline.detector.policy.FaultEvidence.Source;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.LinkRows;
 import io.waveline.detector.rounds.OutlierFlow;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
+import io.waveline.window.verdict.Symptom;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -33,27 +40,78 @@ final class FailingSwitch {
   private static final double MIN_AVOIDING_EVIDENCE = 5;
 
   private final int device;
+  private final SwitchAdvisory advisory;
   private final Observation observation;
   private final Topology topology;
 
-  FailingSwitch(int device, Observation observation) {
-    this.device = device;
+  private FailingSwitch(SwitchAdvisory advisory, Observation observation) {
+    this.advisory = advisory;
+    device = advisory.device();
     this.observation = observation;
     topology = observation.getTopology();
   }
 
-  /** Returns whether {@code conclusion} rests only on slow flows that this switch accounts for. */
-  boolean explainsConclusion(Conclusion conclusion, WindowEvidence evidence) {
-    if (conclusion.measurement().isPresent() || !carriesSlowFlows(evidence)) {
+  static List<FailingSwitch> listSwitches(Advisories advisories, Observation observation) {
+    return advisories.listFailingSwitches(observation.getTopology()).stream()
+        .map(advisory -> new FailingSwitch(advisory, observation))
+        .toList();
+  }
+
+  private boolean hasPort(int link) {
+    return advisory.links().get(link);
+  }
+
+  /** Returns whether this switch is {@code otherDevice}, and its advisory is confirmed. */
+  boolean isConfirmed(int otherDevice) {
+    return otherDevice == device && advisory.isConfirmed();
+  }
+
+  /** Returns whether {@code conclusion} began with the switch's failure, and is no delay, whose size would have to match too. */
+  boolean hasOnset(Conclusion conclusion) {
+    // The advisory has the earliest onset of any port.
+    return conclusion.symptom() != Symptom.LATENCY
+        && Math.abs(conclusion.onsetMs() - advisory.onsetMs())
+            <= Windows.LENGTH_MS + SwitchLocator.getToleranceMs(conclusion.getSource());
+  }
+
+  /** Returns whether {@code located} is about affected ports that failed with the switch. */
+  boolean includesConclusion(LocatedConclusion located) {
+    return located.conclusion().kind() != Conclusion.Kind.SWITCH
+        && located.location().links().stream().allMatch(this::hasPort)
+        && hasOnset(located.conclusion());
+  }
+
+  /** Returns whether {@code located} rests only on slow flows that this switch accounts for. */
+  boolean explainsConclusion(LocatedConclusion located, WindowEvidence evidence) {
+    Conclusion conclusion = located.conclusion();
+    if (conclusion.kind() == Conclusion.Kind.SWITCH && conclusion.device() == device) {
+      return false;
+    }
+    // Until the switch is confirmed, a port keeps its advisory, and its alarm only waits.
+    if (includesConclusion(located)
+        && (advisory.isConfirmed() || conclusion.getSource() == Source.PORT_COUNTERS)) {
+      return true;
+    }
+    if (!advisory.isEstablished() || conclusion.measurement().isPresent() || !carriesSlowFlows(evidence) || isHealthyPort(evidence.link)) {
       return false;
     }
     // Of two switches with the same slow flows, one must keep its advisory. One link's outliers
     // that avoid this switch are no evidence for a second switch.
     boolean canBeExplained =
         conclusion.kind() == Conclusion.Kind.SWITCH
-            ? computeRate(device, Topology.NONE) > computeRate(conclusion.device(), Topology.NONE)
+            ? computeRate(advisory.links().stream()) > computeRate(located.location().links().stream().mapToInt(Integer::intValue))
             : computeAvoidingEvidence(evidence) < MIN_AVOIDING_EVIDENCE;
-    return canBeExplained && !hasHigherRate(evidence.link);
+    // A switch that drops by destination gives the links to those destinations a higher rate.
+    return canBeExplained
+        && (!hasHigherRate(evidence.link)
+            || (conclusion.kind() != Conclusion.Kind.SWITCH && advisory.isConfirmed() && hasOnset(conclusion)));
+  }
+
+  /** All flows of such a port cross the switch, but not its failing part. */
+  private boolean isHealthyPort(int link) {
+    return !hasPort(link)
+        && (topology.getSourceDevice(2 * link) == device
+            || topology.getTargetDevice(2 * link) == device);
   }
 
   private boolean carriesSlowFlows(WindowEvidence evidence) {
@@ -129,17 +187,13 @@ final class FailingSwitch {
   private boolean hasHigherRate(int link) {
     return FastLog.computeExcessEvidence(
             countOutliers(IntStream.of(link)),
-            MAX_RATE_RATIO * computeRate(device, link) * countFlows(IntStream.of(link)))
+            MAX_RATE_RATIO * computeRate(advisory.links().stream().filter(other -> other != link)) * countFlows(IntStream.of(link)))
         >= MIN_RATE_EVIDENCE;
   }
 
-  /** Returns the outlier rate on the links of {@code switchDevice} besides {@code excludedLink}. */
-  private double computeRate(int switchDevice, int excludedLink) {
-    int[] links =
-        UntracedPaths.listEgressLinks(switchDevice, topology)
-            .map(directedLink -> directedLink >> 1)
-            .filter(link -> link != excludedLink)
-            .toArray();
+  /** Returns the outlier rate on {@code ports}. */
+  private double computeRate(IntStream ports) {
+    int[] links = ports.toArray();
     return countOutliers(IntStream.of(links)) / Math.max(1, countFlows(IntStream.of(links)));
   }
 

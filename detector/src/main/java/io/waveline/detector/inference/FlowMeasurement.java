@@ -33,6 +33,13 @@ final class FlowMeasurement {
   private static final int CHANNEL_TRAITS =
       LinkFlow.DATA_UP | LinkFlow.DATA_DOWN | LinkFlow.ACKS_UP | LinkFlow.ACKS_DOWN;
 
+  /** A flow with less evidence either way, such as a paced one, cannot show the fault. */
+  private static final double MIN_INFORMATIVE_EVIDENCE = 0.02;
+
+  // The flows that must pass between blocked ones, and their share of both.
+  private static final int MIN_PASSED_COUNT = 5;
+  private static final double MIN_PASSED_SHARE = 0.25;
+
   private static final long INTERVAL_MS = 1000;
   private static final Fold NO_FLOWS = new Fold(0, 0);
 
@@ -55,22 +62,65 @@ final class FlowMeasurement {
         .toList();
   }
 
-  /** Returns the strata of each attribute that a cable cannot see, by the attribute's name. */
-  static Map<String, List<Stratum>> measureStrata(LinkFault fault, boolean isHostLink) {
+  /**
+   * Returns whether many flows completed between two blocked ones of the same channels that began
+   * within a second.
+   */
+  static boolean passesFlowsMeanwhile(LinkFault fault) {
+    long[] blockedMs = new long[CHANNEL_TRAITS + 1];
+    int[] pendingCounts = new int[CHANNEL_TRAITS + 1];
+    double[] pendingWeights = new double[CHANNEL_TRAITS + 1];
+    int passedCount = 0;
+    double passedWeight = 0;
+    double blockedWeight = 0;
+    for (LinkFlow flow : fault.flows().listFlows()) {
+      int channels = flow.traits() & CHANNEL_TRAITS;
+      if (flow.crossingProbability() < 1 || Stalls.isContinued(flow)) {
+        continue;
+      }
+      if (Stalls.isAcknowledged(flow)) {
+        pendingCounts[channels]++;
+        pendingWeights[channels] += flow.getSampleWeight();
+      } else if (Stalls.isBlocked(flow)) {
+        if (flow.startMs() - blockedMs[channels] <= INTERVAL_MS) {
+          passedCount += pendingCounts[channels];
+          passedWeight += pendingWeights[channels];
+        }
+        blockedWeight += flow.getSampleWeight();
+        blockedMs[channels] = flow.startMs();
+        pendingCounts[channels] = 0;
+        pendingWeights[channels] = 0;
+      }
+    }
+    return passedCount >= MIN_PASSED_COUNT
+        && passedWeight >= MIN_PASSED_SHARE * (passedWeight + blockedWeight);
+  }
+
+  /**
+   * Returns the strata of each attribute that a cable cannot see, by the attribute's name.
+   *
+   * @param seesAddresses whether the suspect is a switch that can select flows by their hosts
+   */
+  static Map<String, List<Stratum>> measureStrata(
+      LinkFault fault, boolean isHostLink, boolean seesAddresses) {
     FlowSelection flows = selectExposedFlows(fault);
     Map<String, List<Stratum>> strata = new TreeMap<>();
-    strata.put("service port", splitFlows(fault, flows, LinkFlow::servicePort));
-    // The class is known from a flow's peer group, which an unanswered attempt lacks.
+    strata.put("service port", splitFlows(fault, flows, LinkFlow::servicePort, MIN_INFORMATIVE_EVIDENCE));
+    // The class is known from a flow's peer group, which an unanswered attempt lacks. Schedulers
+    // select by class every day, so a class that cannot show the fault still counts against it.
     if (!fault.blocksFlows()) {
       strata.put(
           "traffic class",
           splitFlows(
               fault,
               flows.filterFlows(flow -> !flow.hasTrait(LinkFlow.UNANSWERED)),
-              flow -> GroupKey.getDscp(flow.groupKey())));
+              flow -> GroupKey.getDscp(flow.groupKey()), 0));
     }
-    strata.put(
-        isHostLink ? "remote rack" : "server", splitFlows(fault, flows, LinkFlow::endpointGroup));
+    if (!seesAddresses) {
+      strata.put(
+          isHostLink ? "remote rack" : "server",
+          splitFlows(fault, flows, LinkFlow::endpointGroup, MIN_INFORMATIVE_EVIDENCE));
+    }
     return strata;
   }
 
@@ -148,14 +198,20 @@ final class FlowMeasurement {
         .orElse(0);
   }
 
-  /** The flows alternate between the two folds in order of time. */
+  /**
+   * The flows alternate between the two folds in order of time. Those with less evidence than {@code
+   * minEvidence} are left out.
+   */
   private static List<Stratum> splitFlows(
-      LinkFault fault, FlowSelection flows, ToIntFunction<LinkFlow> attribute) {
+      LinkFault fault, FlowSelection flows, ToIntFunction<LinkFlow> attribute, double minEvidence) {
     Map<Integer, Stratum> strataByValue = new TreeMap<>();
     int position = 0;
     for (int index : flows.indexes()) {
       LinkFlow flow = flows.model().getFlows().get(index);
       Fold fold = new Fold(flow.getSampleWeight(), (float) computeFlowEvidence(fault, index));
+      if (Math.abs(fold.evidence()) < minEvidence) {
+        continue;
+      }
       strataByValue.merge(
           attribute.applyAsInt(flow),
           position++ % 2 == 0 ? new Stratum(fold, NO_FLOWS) : new Stratum(NO_FLOWS, fold),

@@ -95,7 +95,7 @@ final class StoppedSwitches {
         .findFirst();
   }
 
-  private static boolean isStopped(int device, Observation observation) {
+  static boolean isStopped(int device, Observation observation) {
     Topology topology = observation.getTopology();
     Map<Integer, List<LinkFlows>> linksByTier = new TreeMap<>();
     for (int port = 0; port < topology.getPortCount(device); port++) {

@@ -29,6 +29,14 @@ public final class Advisories {
   private final List<Advisory> endedEntries = new ArrayList<>();
 
   /**
+   * The advisory of a switch.
+   *
+   * @param links its affected ports
+   * @param isEstablished whether it is open, or more than one window has proposed it
+   */
+  public record SwitchAdvisory(int device, BitSet links, long onsetMs, boolean isEstablished, boolean isConfirmed) {}
+
+  /**
    * Ends each advisory with a link id that passes to another cable. That of a switch stays, because
    * it names the same device as before.
    */
@@ -52,16 +60,41 @@ public final class Advisories {
         .filter(link -> link != Topology.NONE);
   }
 
-  /** Returns the switches of the established advisories that recent windows have proposed. */
-  public IntStream listFailingSwitches(Topology topology) {
+  /** Returns the advisories of switches that recent windows have proposed. */
+  public List<SwitchAdvisory> listFailingSwitches(Topology topology) {
     return entries.stream()
         .filter(
             advisory ->
                 advisory.proposedSubject.cause() == AdvisoryCause.SWITCH
-                    && advisory.isEstablished()
                     && advisory.wasProposedWithin(RECENT_WINDOW_COUNT))
-        .mapToInt(advisory -> topology.findDevice(advisory.proposedSubject.device()))
-        .filter(device -> device != Topology.NONE && !topology.isHost(device));
+        .map(
+            advisory ->
+                new SwitchAdvisory(
+                    topology.findDevice(advisory.proposedSubject.device()),
+                    advisory
+                        .proposedSubject
+                        .listLinks(topology)
+                        .collect(BitSet::new, BitSet::set, BitSet::or),
+                    advisory.onsetMs,
+                    advisory.isEstablished(),
+                    advisory.isConfirmed && advisory.subject.isSwitch()))
+        .filter(advisory -> advisory.device != Topology.NONE && !topology.isHost(advisory.device))
+        .toList();
+  }
+
+  /** Returns whether the open advisory of a switch has replaced the unconfirmed {@code advisory}. */
+  boolean isReplacedBySwitch(Advisory advisory) {
+    return !advisory.isConfirmed
+        && !advisory.subject.isSwitch()
+        && !advisory.wasProposedWithin(1)
+        && entries.stream()
+            .anyMatch(
+                other ->
+                    other.isOpen
+                        && other.subject.isSwitch()
+                        && other.wasProposedWithin(1)
+                        && advisory.subject.linkIds().stream()
+                            .allMatch(other.proposedSubject::containsLink));
   }
 
   /** Returns the switches that have an open advisory. */
@@ -93,10 +126,11 @@ public final class Advisories {
 
   /**
    * Gives each advisory one of a window's {@code proposals}, which are ordered strongest first: the
-   * first suspected fault, the first with its subject, or else the first that matches. The result
+   * first suspected fault, the first that is confirmed or has its subject, or else the first that
+   * matches. Those of one switch add their ports to it. The result
    * begins with the supersessions of {@link #endedEntries}.
    */
-  List<AdvisoryChange> applyProposals(List<Proposal> proposals, long endMs) {
+  List<AdvisoryChange> applyProposals(List<Proposal> proposals, long endMs, Topology topology) {
     Map<Advisory, Proposal> selected = new LinkedHashMap<>();
     for (Proposal proposal : proposals) {
       findOrAddAdvisory(proposal, proposals)
@@ -105,10 +139,7 @@ public final class Advisories {
                   selected.merge(
                       advisory,
                       proposal,
-                      (first, later) ->
-                          rankProposal(later, advisory) > rankProposal(first, advisory)
-                              ? later
-                              : first));
+                      (first, later) -> mergeProposals(first, later, advisory)));
     }
     List<AdvisoryChange> changes = new ArrayList<>();
     for (Advisory ended : endedEntries) {
@@ -116,13 +147,26 @@ public final class Advisories {
     }
     endedEntries.clear();
     selected.forEach(
-        (advisory, proposal) -> changes.addAll(advisory.applyProposal(proposal, endMs)));
+        (advisory, proposal) -> changes.addAll(advisory.applyProposal(proposal, endMs, topology)));
     return changes;
+  }
+
+  private static Proposal mergeProposals(Proposal first, Proposal later, Advisory advisory) {
+    Proposal selected = rankProposal(later, advisory) > rankProposal(first, advisory) ? later : first;
+    return first.subject().hasSameSwitch(later.subject())
+        ? selected.withSubject(first.subject().addLinks(later.subject()))
+        : selected;
   }
 
   private static int rankProposal(Proposal proposal, Advisory advisory) {
     if (proposal.subject().isSuspectedFault()) {
+      return 3;
+    }
+    if (proposal.isConfirmed() && !advisory.isConfirmed) {
       return 2;
+    }
+    if (proposal.subject().hasSameSwitch(advisory.subject)) {
+      return 1;
     }
     return (advisory.isOpen && proposal.subject().equals(advisory.subject)) ? 1 : 0;
   }
@@ -131,14 +175,18 @@ public final class Advisories {
   private Optional<Advisory> findOrAddAdvisory(Proposal proposal, List<Proposal> proposals) {
     Optional<Advisory> match =
         entries.stream()
-            .filter(advisory -> advisory.subject.equals(proposal.subject()))
+            .filter(
+                advisory ->
+                    advisory.subject.equals(proposal.subject())
+                        || advisory.subject.hasSameSwitch(proposal.subject()))
             .findFirst()
             .or(
                 () ->
                     entries.stream()
                         .filter(
                             advisory ->
-                                advisory.matchesProposal(proposal)
+                                !proposal.subject().isSwitch()
+                                    && advisory.matchesProposal(proposal)
                                     && !hasOtherCause(advisory, proposal, proposals))
                         .findFirst());
     if (match.isPresent() || entries.size() >= MAX_ADVISORY_COUNT) {

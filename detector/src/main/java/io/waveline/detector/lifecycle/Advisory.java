@@ -5,6 +5,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.Observation;
+import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.AdvisoryCause;
 import io.waveline.window.verdict.AdvisoryChange;
 import io.waveline.window.verdict.AdvisoryReason;
@@ -13,6 +14,7 @@ import io.waveline.window.verdict.Evidence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One impairment from its first proposal on. It is pending until it has lasted, and then open. */
@@ -48,7 +50,7 @@ final class Advisory {
   boolean isConfirmed;
 
   private Recovery recovery;
-  private long onsetMs;
+  long onsetMs;
 
   /** The latest proposed subject, and the consecutive proposals of it. */
   Subject proposedSubject;
@@ -78,19 +80,17 @@ final class Advisory {
     proposedSubject = subject;
   }
 
-  /** Returns whether {@code proposal} is about this impairment. Adjacent switches share a link. */
+  /** Returns whether {@code proposal}, which names no switch, is about this impairment. */
   boolean matchesProposal(Proposal proposal) {
     Subject proposed = proposal.subject();
     if (subject.isSuspectedFault()) {
       return subject.containsLink(proposal.linkId());
     }
-    if (proposed.isSuspectedFault() && subject.cause() == AdvisoryCause.SWITCH) {
+    if (proposed.isSuspectedFault() && subject.isSwitch()) {
       // The fault of one link does not account for the other links of a switch.
       return false;
     }
-    return (subject.cause() == AdvisoryCause.SWITCH && proposed.cause() == AdvisoryCause.SWITCH)
-        ? subject.device().equals(proposed.device())
-        : subject.containsLink(proposal.linkId()) || proposed.containsLink(leadingLinkId);
+    return subject.containsLink(proposal.linkId()) || proposed.containsLink(leadingLinkId);
   }
 
   /** Returns whether the advisory is open, or more than one window has proposed its subject. */
@@ -104,11 +104,22 @@ final class Advisory {
   }
 
   /** Takes the strongest matching proposal of the window that ends at {@code endMs}. */
-  List<AdvisoryChange> applyProposal(Proposal proposal, long endMs) {
+  List<AdvisoryChange> applyProposal(Proposal original, long endMs, Topology topology) {
+    // The ports of a switch take turns in showing its impairment, so they accumulate.
+    Proposal proposal =
+        original.withSubject(
+            Stream.of(subject, proposedSubject)
+                .filter(original.subject()::hasSameSwitch)
+                .map(earlier -> earlier.retainPorts(topology))
+                .reduce(original.subject(), Subject::addLinks));
+    boolean isSameSwitch = isOpen && subject.hasSameSwitch(proposal.subject());
+    boolean isRepeat =
+        proposal.subject().equals(proposedSubject)
+            || (!isSameSwitch && proposal.subject().hasSameSwitch(proposedSubject));
     unsupportedWindowCount = 0;
     idleWindowCount = 0;
     proposalCount++;
-    repeatCount = proposal.subject().equals(proposedSubject) ? repeatCount + 1 : 1;
+    repeatCount = isRepeat ? repeatCount + 1 : 1;
     proposedSubject = proposal.subject();
     onsetMs = Math.min(onsetMs, proposal.conclusion().onsetMs());
     long durationMs =
@@ -118,16 +129,17 @@ final class Advisory {
     // A win of the link fault has already outlasted the other causes.
     boolean isStable = repeatCount >= requiredRepeatCount || proposedSubject.isSuspectedFault();
     boolean isLasting = durationMs >= MIN_DURATION_MS || proposedSubject.isSuspectedFault();
+    // The policy has tested the duration and the consistency of what it confirms.
     boolean isDue =
-        isOpen
-            ? isStable
-                && (!proposedSubject.equals(subject) || (proposal.isConfirmed() && !isConfirmed))
-            : (isStable || proposalCount >= MAX_PENDING_COUNT) && isLasting;
+        (proposal.isConfirmed() && !isConfirmed)
+            || (isOpen
+                ? isStable && !proposedSubject.equals(subject) && !(isSameSwitch && isMinorGrowth())
+                : (isStable || proposalCount >= MAX_PENDING_COUNT) && isLasting);
     List<AdvisoryChange> changes = new ArrayList<>();
     if (isDue && isOpen) {
       changes.add(
           createSupersession(
-              proposedSubject.equals(subject)
+              (proposedSubject.equals(subject) || (isSameSwitch && !isConfirmed && proposal.isConfirmed()))
                   ? AdvisoryReason.CONFIRMED
                   : AdvisoryReason.RELOCALIZED,
               proposal.candidate().summarizeEvidence()));
@@ -139,11 +151,18 @@ final class Advisory {
     }
     if (isDue) {
       isOpen = true;
-      isConfirmed = proposal.isConfirmed();
+      isConfirmed = proposal.isConfirmed() || (isSameSwitch && isConfirmed);
       requiredRepeatCount *= REVISION_BACKOFF;
-      changes.add(proposal.createChange());
+      changes.add(proposal.createChange(isConfirmed));
     }
     return changes;
+  }
+
+  /** A confirmed advisory pages whenever it is raised, so its ports must double for that. */
+  private boolean isMinorGrowth() {
+    return isConfirmed
+        && subject.linkIds().stream().allMatch(proposedSubject::containsLink)
+        && proposedSubject.linkIds().size() < 2 * subject.linkIds().size();
   }
 
   /**

@@ -8,7 +8,6 @@ import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.AdvisoryCause;
 import io.waveline.window.verdict.AdvisoryChange;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * A candidate's certain impairment in one window that cannot be an alarm.
@@ -36,14 +35,10 @@ record Proposal(
     if (kind == Conclusion.Kind.SWITCH) {
       cause = AdvisoryCause.SWITCH;
       device = topology.getDeviceName(conclusion.device());
-      links =
-          IntStream.range(0, topology.getPortCount(conclusion.device()))
-              .mapToObj(port -> topology.getEgressLink(conclusion.device(), port) >> 1)
-              .toList();
     } else if (!location.isSingleLink()
         && !(kind == Conclusion.Kind.HOST_OR_LINK && location.isAtOneHost(topology))) {
       cause = AdvisoryCause.LINK_SET;
-      reason = location.description();
+      reason = location.description() + (isConfirmed ? "; " + reason : "");
     } else if (kind == Conclusion.Kind.HOST_OR_LINK) {
       cause = AdvisoryCause.HOST_OR_LINK;
       if (topology.isHostLink(candidate.getLink())) {
@@ -66,12 +61,16 @@ record Proposal(
         isConfirmed);
   }
 
-  AdvisoryChange createChange() {
+  Proposal withSubject(Subject newSubject) {
+    return new Proposal(newSubject, linkId, candidate, conclusion, hypothesis, summary, isConfirmed);
+  }
+
+  AdvisoryChange createChange(boolean isRaisedConfirmed) {
     AdvisoryChange change =
         AdvisoryChange.raise(subject.linkIds(), subject.cause(), conclusion.selectCounts(candidate))
             .withSymptom(conclusion.symptom(), conclusion.onsetMs())
             .withSummary(summary)
-            .withConfirmation(isConfirmed);
+            .withConfirmation(isRaisedConfirmed);
     return subject.device().isEmpty() ? change : change.withDevice(subject.device());
   }
 }

@@ -7,6 +7,7 @@ import io.waveline.window.verdict.AdvisoryCause;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What an advisory names. It holds ids, and so outlasts a change of the topology.
@@ -21,6 +22,35 @@ record Subject(AdvisoryCause cause, List<String> linkIds, String device) {
 
   boolean isSuspectedFault() {
     return cause == AdvisoryCause.SUSPECTED_FAULT;
+  }
+
+  boolean isSwitch() {
+    return cause == AdvisoryCause.SWITCH;
+  }
+
+  /** Returns whether both name one switch, whichever of its ports they list. */
+  boolean hasSameSwitch(Subject other) {
+    return isSwitch() && other.isSwitch() && device.equals(other.device);
+  }
+
+  /** Returns the subject of a switch without the ids that are no longer those of its links. */
+  Subject retainPorts(Topology topology) {
+    int switchDevice = topology.findDevice(device);
+    return new Subject(
+        cause,
+        listLinks(topology)
+            .filter(
+                link ->
+                    topology.getSourceDevice(2 * link) == switchDevice
+                        || topology.getTargetDevice(2 * link) == switchDevice)
+            .mapToObj(topology::getLinkId)
+            .toList(),
+        device);
+  }
+
+  Subject addLinks(Subject other) {
+    return new Subject(
+        cause, Stream.concat(linkIds.stream(), other.linkIds.stream()).distinct().toList(), device);
   }
 
   boolean containsLink(String linkId) {

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.DoubleStream;
 
 /**
  * Tests that the impairment does not depend on what a cable cannot see, such as a flow's service or
@@ -25,8 +26,17 @@ final class Blindness {
   /** In nats, against the fault in the strata that seem to be spared. */
   private static final double MAX_SPARED_EVIDENCE = 3;
 
+  /**
+   * In nats, of the flows outside the main stratum. If that has nearly all flows, one spared flow is
+   * all that can be seen of the others.
+   */
+  private static final double MIN_MINORITY_EVIDENCE = -0.5;
+
   /** In nats, for the error of the fit in each stratum. */
   private static final double STRATUM_TOLERANCE = 0.1;
+
+  /** Some flows survive any blocking, such as datagrams that need no answer. */
+  private static final double BLOCKING_TOLERANCE_SHARE = 0.01;
 
   private Blindness() {}
 
@@ -40,10 +50,12 @@ final class Blindness {
     }
     for (Map.Entry<String, List<Stratum>> attribute : flows.strata().entrySet()) {
       if (computeSparedEvidence(attribute.getValue())
-          >= MAX_SPARED_EVIDENCE + STRATUM_TOLERANCE * attribute.getValue().size()) {
+          >= MAX_SPARED_EVIDENCE + STRATUM_TOLERANCE * attribute.getValue().size() + computeBlockingTolerance(attribute.getValue(), evidence)) {
         return Outcome.fail("some flows are spared by their %s".formatted(attribute.getKey()));
       }
-      if (computeBreadthEvidence(attribute.getValue()) < MIN_BREADTH_EVIDENCE) {
+      if (computeBreadthEvidence(attribute.getValue()) < MIN_BREADTH_EVIDENCE
+          || computeMinorityEvidence(attribute.getValue())
+              < MIN_MINORITY_EVIDENCE - computeBlockingTolerance(attribute.getValue(), evidence)) {
         return Outcome.fail(
             "the slow flows do not yet show that it ignores the %s".formatted(attribute.getKey()));
       }
@@ -51,6 +63,22 @@ final class Blindness {
     return Outcome.pass(
         "no %s is spared in %d sampled flows"
             .formatted(String.join(" or ", flows.strata().keySet()), flows.flowCount()));
+  }
+
+  private static double computeBlockingTolerance(List<Stratum> strata, FaultEvidence evidence) {
+    return evidence.hasBlockingSymptom()
+        ? BLOCKING_TOLERANCE_SHARE * Math.max(0, listEvidence(strata).reduce(0, Double::sum))
+        : 0;
+  }
+
+  /** Returns the evidence of all strata but the one with most of it. */
+  private static double computeMinorityEvidence(List<Stratum> strata) {
+    return listEvidence(strata).reduce(0, Double::sum) - listEvidence(strata).max().orElse(0);
+  }
+
+  private static DoubleStream listEvidence(List<Stratum> strata) {
+    return strata.stream()
+        .mapToDouble(stratum -> stratum.first().evidence() + stratum.second().evidence());
   }
 
   static double computeSparedEvidence(List<Stratum> strata) {

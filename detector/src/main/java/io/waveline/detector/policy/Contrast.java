@@ -2,11 +2,13 @@ package io.waveline.detector.policy;
 
 import io.waveline.detector.policy.FaultEvidence.ControlGroup;
 import io.waveline.detector.policy.FaultEvidence.End;
+import io.waveline.detector.policy.FaultEvidence.Extent;
 import io.waveline.detector.policy.FaultEvidence.Source;
 import io.waveline.detector.policy.Outcome.Status;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -24,6 +26,38 @@ final class Contrast {
   private Contrast() {}
 
   static Outcome testEvidence(FaultEvidence evidence) {
+    return switch (evidence.extent()) {
+      case LINK -> testLink(evidence);
+      case LINK_SET -> Outcome.leaveAmbiguous("the records do not tell the links apart");
+      case HOST_OR_LINK -> {
+        Outcome outcome = testLink(evidence);
+        yield outcome.status() == Status.FAILED
+            ? outcome
+            : Outcome.markCommon("a busy host or an unsampled load gives the same records");
+      }
+      case SWITCH -> testSwitch(evidence);
+    };
+  }
+
+  /** Returns whether other links have the impairment too, be it as ports of one switch. */
+  static boolean isSharedWithOtherLinks(FaultEvidence evidence) {
+    return evidence.extent() == Extent.SWITCH || testLink(evidence).status() == Status.FAILED;
+  }
+
+  /** A cause in a whole tier or in the traffic impairs the other links of the neighbors too. */
+  private static Outcome testSwitch(FaultEvidence evidence) {
+    FaultEvidence.Switch device = Objects.requireNonNull(evidence.failingSwitch());
+    if (!device.isShown()) {
+      return Outcome.fail("faults of one or two cables could slow the other links as much");
+    }
+    return evidence.controls().ends().stream()
+        .filter(end -> !end.device().equals(device.name()))
+        .map(end -> testEnd(end, evidence.source()))
+        .max(Comparator.comparing(Outcome::status))
+        .orElseThrow();
+  }
+
+  private static Outcome testLink(FaultEvidence evidence) {
     List<End> ends = evidence.controls().ends();
     List<Outcome> outcomes = new ArrayList<>();
     ends.forEach(end -> outcomes.add(testEnd(end, evidence.source())));

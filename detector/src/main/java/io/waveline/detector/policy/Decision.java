@@ -1,5 +1,7 @@
 package io.waveline.detector.policy;
 
+import io.waveline.window.verdict.Signature;
+
 /**
  * The result of an {@link AlarmPolicy} for one link and window.
  *
@@ -10,9 +12,9 @@ package io.waveline.detector.policy;
 public record Decision(Level level, Signature signature, String reason, PolicyState state) {
   /** What is published about the link. */
   public enum Level {
-    /** A {@code suspected_fault} advisory. */
+    /** An advisory that is not confirmed. */
     SUSPECTED,
-    /** The same advisory, for an impairment that is lasting and confined to the link. */
+    /** The same advisory, for an impairment that is lasting and confined to its links. */
     CONFIRMED,
     ALARM
   }

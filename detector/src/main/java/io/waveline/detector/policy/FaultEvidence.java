@@ -1,5 +1,6 @@
 package io.waveline.detector.policy;
 
+import io.waveline.window.verdict.Signature;
 import io.waveline.window.verdict.Symptom;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param onsetMs a time at which the impairment had begun
  * @param canAlarm whether the window is complete, and no other link can have the fault instead
+ * @param failingSwitch null unless {@code extent} is {@link Extent#SWITCH}
+ * @param isDownwardOnly whether only the direction toward the hosts is impaired
  * @param measuredLossRate the share of the packets that the switches' counts show to be lost, or 0
  * @param timeline the evidence of the sampled flows, in order of their start
  * @param flows null if only the counts of switches show the fault
@@ -20,7 +23,10 @@ public record FaultEvidence(
     long windowEndMs,
     long onsetMs,
     boolean canAlarm,
+    Extent extent,
+    @Nullable Switch failingSwitch,
     boolean isHostLink,
+    boolean isDownwardOnly,
     Source source,
     double measuredLossRate,
     Symptom symptom,
@@ -32,6 +38,41 @@ public record FaultEvidence(
   boolean hasBlockingSymptom() {
     return symptom == Symptom.BLACKHOLE || symptom == Symptom.FLAPPING;
   }
+
+  Signature classifySignature() {
+    return switch (source) {
+      case PORT_COUNTERS -> Signature.PORT_COUNTERS;
+      case MISSING_TRAFFIC, SAMPLED_SHARE -> Signature.MISSING_TRAFFIC;
+      case PACKET_DEFICIT -> Signature.PACKET_DEFICIT;
+      case SAMPLED_HEADERS, SAMPLED_CABLES -> Signature.SAMPLED_LOSS;
+      case FLOW_DURATIONS ->
+          switch (symptom) {
+            case BLACKHOLE, FLAPPING ->
+                isHostLink ? Signature.HOST_BLOCKING : Signature.CORE_BLOCKING;
+            case LOSS -> isHostLink ? Signature.HOST_LOSS : Signature.CORE_LOSS;
+            case LATENCY, REDUCED_RATE, UNKNOWN ->
+                isHostLink ? Signature.HOST_SLOWDOWN : Signature.CORE_SLOWDOWN;
+          };
+    };
+  }
+
+  /** What can have the fault. Only a link can get an alarm. */
+  public enum Extent {
+    LINK,
+    /** One of several links that the records do not tell apart. */
+    LINK_SET,
+    /** The link, its host, or a load that the records do not show. */
+    HOST_OR_LINK,
+    /** A switch, of which the link is one affected port. */
+    SWITCH
+  }
+
+  /**
+   * The switch whose ports are impaired.
+   *
+   * @param isShown false if faults of one or two of its cables could slow its other links as much
+   */
+  public record Switch(String name, boolean isShown, boolean hasHosts, boolean hasCongestedPort) {}
 
   /** The input that shows the fault. */
   public enum Source {
@@ -144,6 +185,7 @@ public record FaultEvidence(
    *     direction. It is 0 on a host's only link, which all flows cross in both
    * @param windowMegabytes the most that a flow moved per fitted delay, in the slower of the
    *     directions that carry data
+   * @param passesFlowsMeanwhile whether many flows pass at the same times as others are blocked
    * @param strata by the name of each attribute that a cable cannot see
    */
   public record Flows(
@@ -151,6 +193,7 @@ public record FaultEvidence(
       Impairment impairment,
       double directionEvidence,
       double windowMegabytes,
+      boolean passesFlowsMeanwhile,
       Map<String, List<Stratum>> strata) {}
 
   /**
@@ -159,6 +202,7 @@ public record FaultEvidence(
    * @param affectedShare the share of the flows that it reaches
    * @param delayMs the time that it adds to each round trip
    * @param msPerMegabyte the inverse of its throughput ceiling, or 0
+   * @param hasExactCeiling whether all flows get nearly the same ceiling
    * @param timeoutRate the probability of a retransmission timeout for a flow of one packet
    * @param heavyLossEvidence for more timeouts than a loss of about 1% causes
    * @param isDistinctOutage whether it blocks flows in a way that no queue imitates
@@ -167,6 +211,7 @@ public record FaultEvidence(
       double affectedShare,
       double delayMs,
       double msPerMegabyte,
+      boolean hasExactCeiling,
       double timeoutRate,
       double heavyLossEvidence,
       boolean isDistinctOutage) {}
@@ -179,7 +224,7 @@ public record FaultEvidence(
   /**
    * Half of a {@link Stratum}.
    *
-   * @param flowCount the flows that the sampled ones stand for
+   * @param flowCount the flows that the sampled ones stand for, and that can show the fault
    * @param evidence that the fault reaches them
    */
   public record Fold(float flowCount, float evidence) {}

@@ -8,7 +8,15 @@ public final class NamingRules {
   /** Outlasts the longest supported polling interval, 30 s. */
   private static final long COUNTER_TIMEOUT_MS = 40_000;
 
+  /** Bursts, copies and busy hosts mostly end within this time, and a fault lasts until its repair. */
+  private static final long MAX_COMMON_EVENT_MS = 600_000;
+
   private NamingRules() {}
+
+  /** Returns whether an impairment of {@code elapsedMs} is too long for the load that imitates it. */
+  public static boolean outlastsCommonEvents(long elapsedMs) {
+    return elapsedMs >= MAX_COMMON_EVENT_MS;
+  }
 
   /** Returns whether a fault with {@code logOdds} against each cause is named before it wins. */
   public static boolean isProbable(double logOdds) {

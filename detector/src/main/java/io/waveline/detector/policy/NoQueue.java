@@ -1,6 +1,7 @@
 package io.waveline.detector.policy;
 
 import io.waveline.detector.attribution.causes.NetworkStack;
+import io.waveline.detector.policy.FaultEvidence.Extent;
 import io.waveline.detector.policy.FaultEvidence.Flows;
 import io.waveline.detector.policy.FaultEvidence.Impairment;
 import io.waveline.detector.policy.FaultEvidence.Load;
@@ -8,6 +9,7 @@ import io.waveline.detector.policy.FaultEvidence.PortState;
 import io.waveline.detector.policy.FaultEvidence.Source;
 import io.waveline.detector.ports.PortTraffic;
 import io.waveline.window.verdict.Symptom;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -46,6 +48,16 @@ final class NoQueue {
   /** Bursts that drop no packets leave TCP 250 kB, and a fitted ceiling can be 3 times too low. */
   private static final double MIN_LOSSLESS_WINDOW_MEGABYTES = 0.08;
 
+  /** The error of the fit gives each flow up to this many nats. */
+  private static final double FLOW_ERROR_EVIDENCE = 0.01;
+
+  // The most that bursts or a few copies do in a port's share of an on-chip buffer.
+  private static final double MAX_MILD_DELAY_MS = 1;
+  private static final double MAX_MILD_MS_PER_MEGABYTE = 35;
+
+  /** The rounds that loss adds fit a delay of up to this. */
+  private static final double MAX_LOSS_DELAY_MS = 0.15;
+
   private NoQueue() {}
 
   /**
@@ -56,10 +68,68 @@ final class NoQueue {
     boolean awaitsCounters =
         evidence.load().portState() == PortState.PENDING
             && NamingRules.awaitsCounters(evidence.windowEndMs() - evidence.onsetMs());
-    return awaitsCounters
-            && (outcome.status() == Outcome.Status.AMBIGUOUS || evidence.source().isSampled())
-        ? Outcome.fail("the port's next counters will show whether its queue is full")
+    if (outcome.status() == Outcome.Status.FAILED) {
+      return outcome;
+    }
+    if (awaitsCounters
+        && (outcome.status() != Outcome.Status.PASSED || evidence.source().isSampled())) {
+      return Outcome.fail("the port's next counters will show whether its queue is full");
+    }
+    if (outcome.status() == Outcome.Status.AMBIGUOUS && mayBeScheduler(evidence)) {
+      return Outcome.markCommon("a scheduler can slow a share of the flows in the same way");
+    }
+    if (mayBeSharedBuffer(evidence)) {
+      return Outcome.markCommon("a full shared buffer or slow hosts impair many ports too");
+    }
+    return isMild(evidence) && (outcome.status() != Outcome.Status.PASSED || mayBeInHost(evidence))
+        ? Outcome.markCommon("short bursts or a few unsampled copies impair flows as much")
         : outcome;
+  }
+
+  /** A faulty member of a set slows a share of the flows too. */
+  private static boolean mayBeScheduler(FaultEvidence evidence) {
+    Flows flows = evidence.flows();
+    return evidence.extent() == Extent.LINK
+        && !evidence.symptom().dropsPackets()
+        && flows != null
+        && flows.impairment().affectedShare() < 1;
+  }
+
+  /** One full port can exhaust the buffer that all share, which then drops in all directions. The hosts of a rack can all slow down together. */
+  private static boolean mayBeSharedBuffer(FaultEvidence evidence) {
+    FaultEvidence.Switch device = evidence.failingSwitch();
+    return device != null
+        && !evidence.hasBlockingSymptom()
+        && !hasHeavyLoss(evidence)
+        && (device.hasCongestedPort() || (device.hasHosts() && evidence.symptom() != Symptom.LOSS));
+  }
+
+  /** Returns whether the queue of any port gives this impairment now and then. */
+  private static boolean isMild(FaultEvidence evidence) {
+    // A host's own queue delays its senders, and drops no packets.
+    Flows flows = evidence.flows();
+    boolean isLossFromHost =
+        evidence.isHostLink()
+            && evidence.symptom() == Symptom.LOSS
+            && !evidence.isDownwardOnly()
+            && (flows == null || flows.impairment().delayMs() < MAX_LOSS_DELAY_MS);
+    if (isLossFromHost
+        || evidence.hasBlockingSymptom()
+        || evidence.source() == Source.SAMPLED_CABLES
+        || describeDifferenceFromQueue(evidence).isPresent()) {
+      return false;
+    }
+    double maxDelayMs = evidence.isHostLink() ? NetworkStack.MAX_BRIEF_DELAY_MS : MAX_MILD_DELAY_MS;
+    return flows == null
+        || (flows.impairment().delayMs() <= maxDelayMs
+            && flows.impairment().msPerMegabyte() <= MAX_MILD_MS_PER_MEGABYTE);
+  }
+
+  /** No switch counts the load or the discards of the queues inside a host. */
+  private static boolean mayBeInHost(FaultEvidence evidence) {
+    return evidence.isHostLink()
+        && evidence.source() != Source.PACKET_DEFICIT
+        && !evidence.controls().ends().getFirst().hasHealthyCable();
   }
 
   private static Outcome testPresentEvidence(FaultEvidence evidence) {
@@ -68,7 +138,10 @@ final class NoQueue {
       return Outcome.pass("the link's packets have ceased");
     }
     if (mayBeShaper(evidence)) {
-      return Outcome.leaveAmbiguous("a shaper in the host could slow the flows in the same way");
+      String detail = "a shaper in the host could slow the flows in the same way";
+      return Objects.requireNonNull(evidence.flows()).impairment().timeoutRate() > HEAVY_TIMEOUT_RATE
+          ? Outcome.leaveAmbiguous(detail)
+          : Outcome.markCommon(detail);
     }
     if (load.portState() == PortState.SPARE_CAPACITY && !isBriefDelay(evidence)) {
       return Outcome.pass("the port's counters show spare capacity and no discards");
@@ -101,8 +174,7 @@ final class NoQueue {
 
   private static Optional<String> describeDifferenceFromQueue(FaultEvidence evidence) {
     Flows flows = evidence.flows();
-    if (evidence.measuredLossRate() >= HEAVY_LOSS_RATE
-        || (flows != null && hasHeavyLoss(flows.impairment(), evidence.symptom()))) {
+    if (hasHeavyLoss(evidence)) {
       return Optional.of("over 1% of the packets are lost");
     }
     if (flows == null) {
@@ -112,7 +184,7 @@ final class NoQueue {
     if (impairment.isDistinctOutage()) {
       return Optional.of("flows are blocked");
     }
-    if (flows.directionEvidence() >= MIN_DIRECTION_EVIDENCE) {
+    if (flows.directionEvidence() >= MIN_DIRECTION_EVIDENCE + FLOW_ERROR_EVIDENCE * flows.flowCount()) {
       return Optional.of("both directions are impaired");
     }
     // A scheduler can give some of the flows any delay or ceiling.
@@ -131,10 +203,17 @@ final class NoQueue {
         : Optional.empty();
   }
 
+  private static boolean hasHeavyLoss(FaultEvidence evidence) {
+    Flows flows = evidence.flows();
+    return evidence.measuredLossRate() >= HEAVY_LOSS_RATE
+        || (flows != null && hasHeavyLoss(flows.impairment(), evidence.symptom()));
+  }
+
+  /** Random loss gives no two flows the same throughput, unlike a scheduler. */
   private static boolean hasHeavyLoss(Impairment impairment, Symptom symptom) {
     return symptom == Symptom.LOSS
         && (impairment.heavyLossEvidence() >= MIN_HEAVY_LOSS_EVIDENCE
-            || (impairment.timeoutRate() > HEAVY_TIMEOUT_RATE && impairment.affectedShare() == 1));
+            || (impairment.timeoutRate() > HEAVY_TIMEOUT_RATE && impairment.affectedShare() == 1 && !impairment.hasExactCeiling()));
   }
 
   private static boolean isLoadReliable(Load load) {

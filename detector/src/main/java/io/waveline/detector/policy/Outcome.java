@@ -8,8 +8,10 @@ package io.waveline.detector.policy;
 record Outcome(Status status, String detail) {
   enum Status {
     PASSED,
-    /** The link is impaired, but the inputs cannot tell its fault from another event on it. */
+    /** The link is impaired, but the inputs cannot tell its fault from a rare event on it. */
     AMBIGUOUS,
+    /** The same for an event that is far more common than a fault, but ends by itself. */
+    COMMON,
     FAILED
   }
 
@@ -19,6 +21,10 @@ record Outcome(Status status, String detail) {
 
   static Outcome leaveAmbiguous(String detail) {
     return new Outcome(Status.AMBIGUOUS, detail);
+  }
+
+  static Outcome markCommon(String detail) {
+    return new Outcome(Status.COMMON, detail);
   }
 
   static Outcome fail(String detail) {

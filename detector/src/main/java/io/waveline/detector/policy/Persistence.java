@@ -1,6 +1,9 @@
 package io.waveline.detector.policy;
 
 import io.waveline.common.Windows;
+import io.waveline.detector.policy.FaultEvidence.End;
+import io.waveline.detector.policy.FaultEvidence.Extent;
+import io.waveline.detector.policy.FaultEvidence.Flows;
 import io.waveline.detector.policy.FaultEvidence.Source;
 import io.waveline.detector.policy.FaultEvidence.StartInterval;
 import java.util.List;
@@ -18,6 +21,9 @@ final class Persistence {
 
   /** Routes converge and devices restart within this time, and block flows meanwhile. */
   private static final long MIN_BLOCKING_SPAN_MS = 30_000;
+
+  /** Few do so for this long on one link between healthy switches. */
+  private static final long MIN_CONFIRMED_BLOCKING_SPAN_MS = 20_000;
 
   /** One active timeout, after which the records show the flows that could fill the link. */
   private static final long MIN_SPAN_MS = 10_000;
@@ -59,18 +65,51 @@ final class Persistence {
     if (evidence.source() == Source.SAMPLED_SHARE) {
       return Outcome.fail("the missing flows may have moved to other links");
     }
-    long spanMs = Math.max(0, span.latestMs() - Math.max(span.firstMs(), span.sharedUntilMs()));
-    long minSpanMs = evidence.hasBlockingSymptom() ? MIN_BLOCKING_SPAN_MS : MIN_SPAN_MS;
+    boolean isGroup = evidence.extent() == Extent.SWITCH || evidence.extent() == Extent.LINK_SET;
+    long fromMs = Math.max(span.firstMs(), isGroup ? 0 : span.sharedUntilMs());
+    long spanMs = Math.max(0, span.latestMs() - fromMs);
+    long minSpanMs = mayBeConvergence(evidence) ? MIN_BLOCKING_SPAN_MS : MIN_SPAN_MS;
+    boolean hasEnded =
+        evidence.windowEndMs() - span.latestMs() > MAX_GAP_MS + evidence.load().sliceLatencyMs();
     if (spanMs < minSpanMs && span.eventCount() < MIN_EVENT_COUNT) {
-      return Outcome.fail(
-          "new flows have shown it for %d of %d s".formatted(spanMs / 1000, minSpanMs / 1000));
+      String detail =
+          "new flows have shown it for %d of %d s".formatted(spanMs / 1000, minSpanMs / 1000);
+      return spanMs >= MIN_CONFIRMED_BLOCKING_SPAN_MS && !hasEnded && isIsolatedCoreLink(evidence)
+          ? Outcome.leaveAmbiguous(detail)
+          : Outcome.fail(detail);
     }
-    return evidence.windowEndMs() - span.latestMs() > MAX_GAP_MS + evidence.load().sliceLatencyMs()
+    return hasEnded
         ? Outcome.fail("new flows no longer show it")
         : Outcome.pass(
             spanMs < minSpanMs
                 ? "new flows show it in %d separate events".formatted(span.eventCount())
                 : "new flows show it again after %d s".formatted(spanMs / 1000));
+  }
+
+  /**
+   * A restart blocks all flows, and a missing route all flows to a destination, which {@link
+   * Blindness} finds. Neither lets a random share of a link's flows pass.
+   */
+  private static boolean mayBeConvergence(FaultEvidence evidence) {
+    Flows flows = evidence.flows();
+    return evidence.hasBlockingSymptom()
+        && !(flows != null
+            && flows.passesFlowsMeanwhile()
+            && evidence.source() == Source.FLOW_DURATIONS
+            && isIsolatedCoreLink(evidence)
+            && evidence.controls().ends().stream().noneMatch(Persistence::hasImpairedLink));
+  }
+
+  /** The ports of a switch that drops by destination show one by one. */
+  private static boolean hasImpairedLink(End end) {
+    return end.hasSuspectedPeer()
+        || end.peerLinks().impairedCount() + end.otherLinks().impairedCount() > 0;
+  }
+
+  private static boolean isIsolatedCoreLink(FaultEvidence evidence) {
+    return evidence.extent() == Extent.LINK
+        && !evidence.isHostLink()
+        && Contrast.testEvidence(evidence).status() == Outcome.Status.PASSED;
   }
 
   private static PolicyState findMeasuredSpan(FaultEvidence evidence) {

@@ -1,10 +1,12 @@
 package io.waveline.detector.policy;
 
 import io.waveline.detector.policy.Decision.Level;
+import io.waveline.detector.policy.FaultEvidence.Extent;
 import io.waveline.detector.policy.FaultEvidence.PortState;
 import io.waveline.detector.policy.FaultEvidence.Source;
 import io.waveline.detector.policy.Outcome.Status;
 import io.waveline.window.verdict.Symptom;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Set;
@@ -14,22 +16,30 @@ import java.util.stream.Stream;
 
 /**
  * Raises an alarm if the fault passes all {@code criteria} in one window, and confirms its advisory
- * if it fails none. The criteria test properties of a faulty cable, and know no other event. See
- * journal/decisions/alarms-from-positive-tests.md.
+ * if only rare events could give the same evidence. The criteria test properties of a faulty cable
+ * or switch, and know no other event. See journal/decisions/alarms-from-positive-tests.md and
+ * confirmed-advisories.md.
  */
 public record PositiveEvidencePolicy(Set<Criterion> criteria) {
+  /**
+   * Of the fits in the many windows of an event, one can pass by chance. Only one link between
+   * switches has controls at both ends, and is confirmed by a single win.
+   */
+  private static final int MIN_CONSISTENT_WIN_COUNT = 2;
+
   public PositiveEvidencePolicy {
     criteria = Set.copyOf(criteria);
   }
 
   /** See {@link AlarmPolicy#decide}. */
   public Decision decide(FaultEvidence evidence, PolicyState previous) {
-    Signature signature = Signature.classifyEvidence(evidence);
     PolicyState span = Persistence.extendSpan(previous, evidence);
     if (isShownByPort(evidence)) {
       return new Decision(
-          evidence.canAlarm() ? Level.ALARM : Level.SUSPECTED,
-          signature,
+          evidence.canAlarm()
+              ? Level.ALARM
+              : (evidence.extent() == Extent.LINK ? Level.SUSPECTED : Level.CONFIRMED),
+          evidence.classifySignature(),
           "the port's own counters show the fault",
           span);
     }
@@ -44,35 +54,68 @@ public record PositiveEvidencePolicy(Set<Criterion> criteria) {
             case PERSISTENCE -> Persistence.testSpan(span, evidence);
           });
     }
-    boolean isConfined =
-        evidence.canAlarm()
-            && Stream.of(Criterion.CONTRAST, Criterion.BLINDNESS)
-                .map(outcomes::get)
-                .allMatch(outcome -> outcome == null || outcome.status() != Status.FAILED);
-    Outcome contrast = outcomes.get(Criterion.CONTRAST);
-    PolicyState state =
-        contrast != null && contrast.status() == Status.FAILED
-            ? span.markShared(evidence.windowEndMs()).withConfinement(false)
-            : span.withConfinement(isConfined);
-    String failed = describeOutcomes(outcomes, status -> status == Status.FAILED);
-    String ambiguous = describeOutcomes(outcomes, status -> status == Status.AMBIGUOUS);
-    String passed = describeOutcomes(outcomes, status -> status == Status.PASSED);
-    if (!failed.isEmpty() || !evidence.canAlarm()) {
-      String unmet = describeOutcomes(outcomes, status -> status != Status.PASSED);
-      return new Decision(
-          Level.SUSPECTED,
-          signature,
-          "a link fault is the most probable cause"
-              + (unmet.isEmpty() ? "" : ", but an alarm needs " + unmet),
-          state);
+    PolicyState state = advanceState(span, evidence, outcomes);
+    Level level = selectLevel(evidence, outcomes, state);
+    return new Decision(
+        level, evidence.classifySignature(), describeDecision(level, evidence, outcomes), state);
+  }
+
+  private static PolicyState advanceState(
+      PolicyState span, FaultEvidence evidence, Map<Criterion, Outcome> outcomes) {
+    boolean isShared =
+        outcomes.containsKey(Criterion.CONTRAST) && Contrast.isSharedWithOtherLinks(evidence);
+    Status blindness = findWorstStatus(outcomes, Criterion.BLINDNESS);
+    Status fit =
+        findWorstStatus(outcomes, Criterion.CONTRAST, Criterion.BLINDNESS, Criterion.NO_QUEUE);
+    return (isShared ? span.markShared(evidence.windowEndMs()) : span)
+        .withConfinement(evidence.canAlarm() && !isShared && blindness != Status.FAILED)
+        .addWin(allowsConfirmation(fit, evidence, span));
+  }
+
+  private static Level selectLevel(
+      FaultEvidence evidence, Map<Criterion, Outcome> outcomes, PolicyState state) {
+    Status worst = findWorstStatus(outcomes, Criterion.values());
+    if (evidence.canAlarm() && worst == Status.PASSED) {
+      return Level.ALARM;
     }
-    return ambiguous.isEmpty()
-        ? new Decision(Level.ALARM, signature, "tests passed: " + passed, state)
-        : new Decision(
-            Level.CONFIRMED,
-            signature,
-            "tests passed: " + passed + "; but an alarm needs " + ambiguous,
-            state);
+    // A link that cannot have an alarm is in an incomplete window.
+    return (evidence.canAlarm() || evidence.extent() != Extent.LINK)
+            && allowsConfirmation(worst, evidence, state)
+            && (state.consistentWinCount() >= MIN_CONSISTENT_WIN_COUNT
+                || (evidence.extent() == Extent.LINK && !evidence.isHostLink()))
+        ? Level.CONFIRMED
+        : Level.SUSPECTED;
+  }
+
+  private static boolean allowsConfirmation(Status status, FaultEvidence evidence, PolicyState span) {
+    // The onset of a measured loss moves with the windows that its monitor keeps.
+    long elapsedMs = Math.max(evidence.windowEndMs() - evidence.onsetMs(), span.latestMs() - span.firstMs());
+    return switch (status) {
+      case PASSED, AMBIGUOUS -> true;
+      case COMMON -> NamingRules.outlastsCommonEvents(elapsedMs);
+      case FAILED -> false;
+    };
+  }
+
+  private static Status findWorstStatus(Map<Criterion, Outcome> outcomes, Criterion... included) {
+    return Stream.of(included)
+        .filter(outcomes::containsKey)
+        .map(criterion -> outcomes.getOrDefault(criterion, Outcome.pass("")).status())
+        .max(Comparator.naturalOrder())
+        .orElse(Status.PASSED);
+  }
+
+  private static String describeDecision(
+      Level level, FaultEvidence evidence, Map<Criterion, Outcome> outcomes) {
+    String passed = "tests passed: " + describeOutcomes(outcomes, status -> status == Status.PASSED);
+    String unmet = describeOutcomes(outcomes, status -> status != Status.PASSED);
+    boolean isLink = evidence.extent() == Extent.LINK;
+    String caveat = unmet.isEmpty() ? "" : (isLink ? "an alarm needs " : "not passed: ") + unmet;
+    if (level != Level.SUSPECTED) {
+      return caveat.isEmpty() ? passed : passed + (isLink ? "; but " : "; ") + caveat;
+    }
+    return (isLink ? "a link fault is the most probable cause" : "it is not yet confirmed")
+        + (caveat.isEmpty() ? "" : (isLink ? ", but " : "; ") + caveat);
   }
 
   /** A port that goes down in separate outages of the flows needs no further test either. */

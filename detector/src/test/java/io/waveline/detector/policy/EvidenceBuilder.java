@@ -3,6 +3,7 @@ package io.waveline.detector.policy;
 import io.waveline.detector.policy.FaultEvidence.ControlGroup;
 import io.waveline.detector.policy.FaultEvidence.Controls;
 import io.waveline.detector.policy.FaultEvidence.End;
+import io.waveline.detector.policy.FaultEvidence.Extent;
 import io.waveline.detector.policy.FaultEvidence.Flows;
 import io.waveline.detector.policy.FaultEvidence.Fold;
 import io.waveline.detector.policy.FaultEvidence.Impairment;
@@ -25,7 +26,10 @@ final class EvidenceBuilder {
 
   long elapsedMs = 60_000;
   boolean canAlarm = true;
+  Extent extent = Extent.LINK;
   boolean isHostLink;
+  boolean isDownwardOnly;
+  boolean passesFlowsMeanwhile;
   Source source = Source.FLOW_DURATIONS;
   double measuredLossRate;
   Symptom symptom = Symptom.LOSS;
@@ -33,6 +37,7 @@ final class EvidenceBuilder {
   boolean isLoadKnown = true;
   boolean mayBeUnexported;
   boolean hasUnconfirmedPeak;
+  boolean hasCongestedPort;
   int samplingInterval = 100;
   PortState portState = PortState.UNKNOWN;
   List<Double> discardRates = List.of();
@@ -44,7 +49,7 @@ final class EvidenceBuilder {
   ControlGroup parallelLinks = HEALTHY;
 
   List<StartInterval> timeline = createTimeline(60, _ -> 12);
-  Impairment impairment = new Impairment(1, 0, 100, 0.1, 200, false);
+  Impairment impairment = new Impairment(1, 0, 100, false, 0.1, 200, false);
   double directionEvidence;
   double windowMegabytes;
   List<Stratum> strata = List.of(new Stratum(new Fold(100, 50), new Fold(100, 50)));
@@ -71,17 +76,17 @@ final class EvidenceBuilder {
   }
 
   void setMildLoss() {
-    impairment = new Impairment(1, 0, 10, 0.005, 0, false);
+    impairment = new Impairment(1, 0, 10, false, 0.005, 0, false);
   }
 
   void setSlowdown(double delayMs, double msPerMegabyte) {
     symptom = msPerMegabyte > 0 ? Symptom.REDUCED_RATE : Symptom.LATENCY;
-    impairment = new Impairment(1, delayMs, msPerMegabyte, 0, 0, false);
+    impairment = new Impairment(1, delayMs, msPerMegabyte, false, 0, 0, false);
   }
 
   void setBlackhole() {
     symptom = Symptom.BLACKHOLE;
-    impairment = new Impairment(1, 0, 0, 0, 0, true);
+    impairment = new Impairment(1, 0, 0, false, 0, 0, true);
   }
 
   FaultEvidence build() {
@@ -90,7 +95,10 @@ final class EvidenceBuilder {
         ONSET_MS + elapsedMs,
         ONSET_MS,
         canAlarm,
+        extent,
+        extent == Extent.SWITCH ? new FaultEvidence.Switch(upperEnd.device(), true, isHostLink, hasCongestedPort) : null,
         isHostLink,
+        isDownwardOnly,
         source,
         measuredLossRate,
         symptom,
@@ -109,7 +117,7 @@ final class EvidenceBuilder {
         timeline,
         source == Source.FLOW_DURATIONS
             ? new Flows(
-                200, impairment, directionEvidence, windowMegabytes, Map.of("service port", strata))
+                200, impairment, directionEvidence, windowMegabytes, passesFlowsMeanwhile, Map.of("service port", strata))
             : null);
   }
 }

@@ -2,6 +2,7 @@ package io.waveline.detector.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.detector.policy.FaultEvidence.Extent;
 import io.waveline.detector.policy.FaultEvidence.Impairment;
 import io.waveline.detector.policy.FaultEvidence.PortState;
 import io.waveline.detector.policy.FaultEvidence.Source;
@@ -94,34 +95,34 @@ class NoQueueTest {
             }),
         createCase(
             "an unsampled bulk copy of 100 flows",
-            Status.AMBIGUOUS,
+            Status.COMMON,
             link -> {
               link.setSlowdown(1, 8);
             }),
         createCase(
             "a starved traffic class",
-            Status.AMBIGUOUS,
+            Status.COMMON,
             link -> {
               link.symptom = Symptom.REDUCED_RATE;
-              link.impairment = new Impairment(0.75, 100, 4000, 0, 0, false);
+              link.impairment = new Impairment(0.75, 100, 4000, false, 0, 0, false);
             }),
         createCase(
             "microbursts with a complete export",
-            Status.AMBIGUOUS,
+            Status.COMMON,
             link -> {
               link.setMildLoss();
               link.samplingInterval = 1;
             }),
         createCase(
             "microbursts without discards",
-            Status.AMBIGUOUS,
+            Status.COMMON,
             link -> {
               link.setSlowdown(0.4, 0);
               link.portState = PortState.SPARE_CAPACITY;
             }),
         createCase(
             "microbursts in packet deficits",
-            Status.AMBIGUOUS,
+            Status.COMMON,
             link -> {
               link.source = Source.PACKET_DEFICIT;
               link.measuredLossRate = 0.002;
@@ -129,11 +130,50 @@ class NoQueueTest {
             }),
         createCase(
             "a shaper in a host",
-            Status.AMBIGUOUS,
+            Status.COMMON,
             link -> {
               link.isHostLink = true;
               link.setSlowdown(5, 80);
               link.portState = PortState.SPARE_CAPACITY;
+            }),
+        createCase(
+            "a scheduler that gives each flow the same rate",
+            Status.AMBIGUOUS,
+            link -> {
+              link.impairment = new Impairment(1, 0, 600, true, 0.07, 0, false);
+            }),
+        createCase(
+            "a slow receive path in a host",
+            Status.COMMON,
+            link -> {
+              link.useOnlyLinkOfHost();
+              link.setMildLoss();
+              link.isDownwardOnly = true;
+              link.portState = PortState.SPARE_CAPACITY;
+            }),
+        createCase(
+            "mild loss from a host",
+            Status.AMBIGUOUS,
+            link -> {
+              link.useOnlyLinkOfHost();
+              link.setMildLoss();
+            }),
+        createCase(
+            "an incast that exhausts a shared buffer",
+            Status.COMMON,
+            link -> {
+              link.extent = Extent.SWITCH;
+              link.setMildLoss();
+              link.directionEvidence = 30;
+              link.hasCongestedPort = true;
+            }),
+        createCase(
+            "mild loss in a switch without a full port",
+            Status.PASSED,
+            link -> {
+              link.extent = Extent.SWITCH;
+              link.setMildLoss();
+              link.directionEvidence = 30;
             }),
         createCase(
             "a busy link whose speed may be overstated",

@@ -13,13 +13,27 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The timeline has the evidence of the flows by the second of their start. */
 class PersistenceTest {
   @ParameterizedTest
-  @CsvSource({"false, 10, FAILED", "false, 11, PASSED", "true, 30, FAILED", "true, 31, PASSED"})
+  @CsvSource({"false, 10, FAILED", "false, 11, PASSED", "true, 20, FAILED", "true, 21, AMBIGUOUS", "true, 30, AMBIGUOUS", "true, 31, PASSED"})
   void needsTenSecondsOfStartsAndThirtyForBlocking(
       boolean isBlocking, int durationS, Status expected) {
     assertThat(
             testWindows(
                 isBlocking, 120, 120, second -> second < durationS ? 12 : -1, durationS + 5))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, PASSED", "true, FAILED"})
+  void needsTenSecondsBetweenSwitchesIfOtherFlowsPassMeanwhile(boolean isHostLink, Status expected) {
+    EvidenceBuilder link = new EvidenceBuilder();
+    link.setBlackhole();
+    link.passesFlowsMeanwhile = true;
+    link.isHostLink = isHostLink;
+    link.elapsedMs = 15_000;
+    link.timeline = EvidenceBuilder.createTimeline(11, _ -> 12);
+    PolicyState state = Persistence.extendSpan(PolicyState.INITIAL, link.build());
+
+    assertThat(Persistence.testSpan(state, link.build()).status()).isEqualTo(expected);
   }
 
   @Test
@@ -36,7 +50,7 @@ class PersistenceTest {
 
   @Test
   void remembersTheFlowsThatHaveLeftTheSample() {
-    assertThat(testWindows(true, 15, 5, _ -> 12, 30)).isEqualTo(Status.FAILED);
+    assertThat(testWindows(true, 15, 5, _ -> 12, 30)).isEqualTo(Status.AMBIGUOUS);
     assertThat(testWindows(true, 15, 5, _ -> 12, 35)).isEqualTo(Status.PASSED);
   }
 

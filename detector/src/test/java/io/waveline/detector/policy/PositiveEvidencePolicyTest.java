@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.detector.policy.Decision.Level;
 import io.waveline.detector.policy.FaultEvidence.ControlGroup;
+import io.waveline.detector.policy.FaultEvidence.End;
+import io.waveline.detector.policy.FaultEvidence.Extent;
 import io.waveline.detector.policy.FaultEvidence.PortState;
 import io.waveline.detector.policy.FaultEvidence.Source;
 import io.waveline.window.verdict.Symptom;
@@ -22,8 +24,16 @@ class PositiveEvidencePolicyTest {
   @ParameterizedTest
   @MethodSource("listCases")
   void publishesTheLevelThatTheTestsAllow(FaultEvidence evidence, Level expected) {
-    Decision decision = AlarmPolicy.DEFAULT.decide(evidence, PolicyState.INITIAL);
+    PolicyState state = AlarmPolicy.DEFAULT.decide(evidence, PolicyState.INITIAL).state();
+    Decision decision = AlarmPolicy.DEFAULT.decide(evidence, state);
     assertThat(decision.level()).as(decision.reason()).isEqualTo(expected);
+  }
+
+  @Test
+  void confirmsNoHostLinkByOneWin() {
+    FaultEvidence evidence = EvidenceBuilder.buildEvidence(EvidenceBuilder::useOnlyLinkOfHost);
+    assertThat(AlarmPolicy.DEFAULT.decide(evidence, PolicyState.INITIAL).level())
+        .isEqualTo(Level.SUSPECTED);
   }
 
   static Stream<Arguments> listCases() {
@@ -51,10 +61,41 @@ class PositiveEvidencePolicyTest {
               link.portState = PortState.DOWN;
             }),
         createCase(
-            "mild loss in one direction",
+            "a minute of mild loss in one direction",
+            Level.SUSPECTED,
+            link -> {
+              link.setMildLoss();
+            }),
+        createCase(
+            "ten minutes of mild loss in one direction",
             Level.CONFIRMED,
             link -> {
               link.setMildLoss();
+              link.elapsedMs = 600_000;
+              link.timeline = EvidenceBuilder.createTimeline(600, _ -> 12);
+            }),
+        createCase(
+            "heavy loss on a switch",
+            Level.CONFIRMED,
+            link -> {
+              link.canAlarm = false;
+              link.extent = Extent.SWITCH;
+            }),
+        createCase(
+            "heavy loss on a switch and on its neighbor",
+            Level.SUSPECTED,
+            link -> {
+              link.canAlarm = false;
+              link.extent = Extent.SWITCH;
+              ControlGroup impaired = new ControlGroup(3, 3, -18, false);
+              link.lowerEnd = new End("rack", impaired, impaired, false, false, 0);
+            }),
+        createCase(
+            "heavy loss on one of several links",
+            Level.CONFIRMED,
+            link -> {
+              link.canAlarm = false;
+              link.extent = Extent.LINK_SET;
             }),
         createCase(
             "heavy loss on a host link",
@@ -85,7 +126,7 @@ class PositiveEvidencePolicyTest {
               link.setBlackhole();
             }),
         createCase(
-            "a fault that may be on another link",
+            "a fault in an incomplete window",
             Level.SUSPECTED,
             link -> {
               link.canAlarm = false;
@@ -112,7 +153,7 @@ class PositiveEvidencePolicyTest {
 
   /** The last blocked port of a switch that programs its routes has healthy controls. */
   @ParameterizedTest
-  @CsvSource({"45000, SUSPECTED", "55000, ALARM"})
+  @CsvSource({"35000, SUSPECTED", "45000, CONFIRMED", "55000, ALARM"})
   void countsNoTimeInWhichOtherLinksSharedTheImpairment(long elapsedMs, Level expected) {
     EvidenceBuilder link = new EvidenceBuilder();
     link.setBlackhole();

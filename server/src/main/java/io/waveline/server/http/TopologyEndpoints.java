@@ -262,6 +262,11 @@ public final class TopologyEndpoints {
   private void setSettings(Context context) throws IOException {
     long fromMs = getFromMs(context);
     AnalysisSettings settings = Requests.readBody(context, AnalysisSettings.class);
+    if (!settings.promotedSignatures().isEmpty()
+        && node.query(analyzer -> analyzer.getState().getLogVersion())
+            < AnalysisSettings.MIN_LOG_VERSION_WITH_PROMOTIONS) {
+      throw new ConflictResponse("promoted_signatures needs every member to run this release");
+    }
     Command change = new Command.SetSettings(settings, fromMs);
     long revision = requireRevision(context);
     node.awaitFenceAdmission();

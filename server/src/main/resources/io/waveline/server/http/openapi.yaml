@@ -1084,3 +1084,8 @@ components:
         routing_lookback_ms: {type: integer}
         silent_exporter_timeout_ms: {type: integer}
         model_lag_windows: {type: integer}
+        promoted_signatures:
+          type: array
+          items:
+            type: string
+            enum: [port_counters, missing_traffic, packet_deficit, sampled_loss, core_blocking, core_loss, core_slowdown, host_blocking, host_loss, host_slowdown]

@@ -156,6 +156,14 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
                 failures.add(
                     "false alarm on %s in the window at %d"
                         .formatted(alarm.link(), alarm.window().startMs())));
+    observer.advisories().stream()
+        .filter(AdvisoryEvent::raisesConfirmedAdvisory)
+        .filter(advisory -> observer.faults().stream().noneMatch(fault -> containsFault(advisory, fault)))
+        .forEach(
+            advisory ->
+                failures.add(
+                    "false confirmed advisory on %s in the window at %d"
+                        .formatted(String.join(", ", advisory.links()), advisory.window().startMs())));
     long endMs = observer.phases().getLast().phase().endMs();
     Schedule schedule = observer.schedule();
     List<FaultResult> results = new ArrayList<>();
@@ -201,6 +209,10 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
       return advisory.raisesConfirmedAdvisory() ? "confirmed" : "link_set";
     }
     return "alarm";
+  }
+
+  private static boolean containsFault(AdvisoryEvent advisory, Fault fault) {
+    return advisory.links().contains(fault.link()) && followsFault(advisory, fault);
   }
 
   private static boolean confirmsFault(AdvisoryEvent advisory, Fault fault) {

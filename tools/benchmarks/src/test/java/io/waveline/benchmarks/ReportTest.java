@@ -10,6 +10,7 @@ import io.waveline.simulator.Simulation;
 import io.waveline.simulator.scenario.ScenarioLoader;
 import io.waveline.window.verdict.AdvisoryEvent;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,8 +78,14 @@ class ReportTest {
                     List.of(advisory),
                     List.of())));
 
-    assertThat(report.failures())
-        .isEqualTo(isAccepted ? List.of() : List.of("the fault on L1 was not named in time"));
+    List<String> expected = new ArrayList<>();
+    if (type.equals("confirmed") && !links.contains("L1")) {
+      expected.add("false confirmed advisory on L2 in the window at " + (endMs - 5_000));
+    }
+    if (!isAccepted) {
+      expected.add("the fault on L1 was not named in time");
+    }
+    assertThat(report.failures()).isEqualTo(expected);
   }
 
   @ParameterizedTest

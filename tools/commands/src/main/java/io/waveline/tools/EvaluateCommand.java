@@ -132,7 +132,7 @@ final class EvaluateCommand implements Callable<Integer> {
       paramLabel = "KIND",
       split = ",",
       description =
-          "In place of --seeds, repeats the runs that had such an error in --against: miss, no_alarm, unconfirmed, no_core_alarm, slow, false_alarm, life_cycle, coverage.")
+          "In place of --seeds, repeats the runs that had such an error in --against: miss, no_alarm, unconfirmed, no_core_alarm, slow, false_alarm, false_confirmation, switch_advisory, life_cycle, coverage.")
   private List<ErrorKind> errorKinds = new ArrayList<>();
 
   @Option(
@@ -185,6 +185,12 @@ final class EvaluateCommand implements Callable<Integer> {
     return isCheck ? checkRuns(specs, runs) : 0;
   }
 
+  private AnalysisSettings readSettings() throws IOException {
+    return settingsFile == null
+        ? AnalysisSettings.DEFAULT
+        : Yaml.readFile(settingsFile, AnalysisSettings.class);
+  }
+
   private AlarmPolicy createPolicy() {
     return new AblatedPolicy(droppedCriteria, !skipsCauses);
   }
@@ -192,7 +198,7 @@ final class EvaluateCommand implements Callable<Integer> {
   private List<RunResult> readStoredRuns() throws IOException {
     List<Path> directories = selectors.stream().map(Path::of).toList();
     return isReplay
-        ? new PolicyReplay(createPolicy()).replayDirectories(directories)
+        ? new PolicyReplay(createPolicy(), readSettings()).replayDirectories(directories)
         : Evaluation.mergeResults(directories);
   }
 
@@ -233,9 +239,7 @@ final class EvaluateCommand implements Callable<Integer> {
             hasBaselines,
             recordsEvidence,
             overrides,
-            settingsFile == null
-                ? AnalysisSettings.DEFAULT
-                : Yaml.readFile(settingsFile, AnalysisSettings.class),
+            readSettings(),
             createPolicy());
     try (ProgressDisplay progress = new ProgressDisplay("evaluate")) {
       return new Evaluation(options, outputDirectory).runCases(specs, earlierRuns, progress);

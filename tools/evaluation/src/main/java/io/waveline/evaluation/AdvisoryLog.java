@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,13 +68,40 @@ final class AdvisoryLog {
         .orElse(null);
   }
 
-  /** Returns the delay of the first confirmed advisory of exactly the fault's link. */
+  /** Returns the delay of the first confirmed advisory of the fault's link, or of a set with it. */
   @Nullable Double getConfirmedSeconds(PlacedEvent fault) {
     return findEvents(fault)
-        .filter(event -> event.raisesConfirmedAdvisory() && event.links().size() == 1)
+        .filter(event -> event.raisesConfirmedAdvisory() && event.cause() != AdvisoryCause.SWITCH)
         .findFirst()
         .map(event -> getDelaySeconds(event, fault))
         .orElse(null);
+  }
+
+  /** Returns the first timely confirmed advisory of the switch of {@code failure}. */
+  Optional<AdvisoryEvent> findSwitchAdvisory(PlacedEvent failure) {
+    return raised.stream()
+        .filter(event -> event.raisesConfirmedAdvisory() && namesSwitch(event, failure))
+        .filter(event -> truth.isInTime(failure, event.window().endMs()))
+        .findFirst();
+  }
+
+  /** Counts the confirmed advisories of the switch of {@code failure}, and those of its ports. */
+  int countConfirmations(PlacedEvent failure, List<String> portIds) {
+    return (int)
+        raised.stream()
+            .filter(AdvisoryEvent::raisesConfirmedAdvisory)
+            .filter(event -> GroundTruth.isRecent(failure, event.window().endMs()))
+            .filter(
+                event ->
+                    event.cause() == AdvisoryCause.SWITCH
+                        ? namesSwitch(event, failure)
+                        : portIds.containsAll(event.links()))
+            .count();
+  }
+
+  private boolean namesSwitch(AdvisoryEvent event, PlacedEvent failure) {
+    return event.cause() == AdvisoryCause.SWITCH
+        && truth.getSwitchName(failure).equals(event.device());
   }
 
   /** Returns the fault's first advisory of any other cause, an acceptable one if there is any. */
@@ -95,13 +123,19 @@ final class AdvisoryLog {
     return findEvents(fault).map(AdvisoryEvent::cause).distinct().toList();
   }
 
-  /** Returns the advisories none of whose links had a fault. */
+  /**
+   * Returns the advisories none of whose links had a fault. A confirmed one of a switch needs a
+   * failure of that switch, or faults on several of its ports.
+   */
   List<RunResult.EventAdvisory> findEventAdvisories() {
     List<RunResult.EventAdvisory> advisories = new ArrayList<>();
     for (AdvisoryEvent event : raised) {
       long timeMs = event.window().endMs();
       List<Integer> links = event.links().stream().map(simulation.getNetwork()::findLink).toList();
-      if (links.stream().allMatch(link -> truth.isFalseAlarm(link, timeMs))) {
+      long faultyCount = links.stream().filter(link -> !truth.isFalseAlarm(link, timeMs)).count();
+      if (event.raisesConfirmedAdvisory() && event.cause() == AdvisoryCause.SWITCH
+          ? faultyCount <= 1 && !truth.hasRecentFailure(event.device(), timeMs)
+          : faultyCount == 0) {
         advisories.add(
             new RunResult.EventAdvisory(
                 event.links(),
@@ -127,7 +161,7 @@ final class AdvisoryLog {
                     && truth.isInTime(fault, event.window().endMs()));
   }
 
-  private double getDelaySeconds(AdvisoryEvent event, PlacedEvent fault) {
+  double getDelaySeconds(AdvisoryEvent event, PlacedEvent fault) {
     return (event.window().endMs() - truth.getOnsetMs(fault)) / 1000.0;
   }
 

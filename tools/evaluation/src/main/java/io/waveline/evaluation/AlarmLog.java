@@ -159,7 +159,11 @@ final class AlarmLog {
         missedReturns,
         failures.size(),
         (int) failures.stream().filter(this::isSwitchFound).count(),
-        (int) switchLinks.stream().flatMap(this::findAlarms).distinct().count());
+        countAlarms(switchLinks));
+  }
+
+  int countAlarms(List<PlacedEvent> faults) {
+    return (int) faults.stream().flatMap(this::findAlarms).distinct().count();
   }
 
   static boolean isSwitchFailure(PlacedEvent fault) {
@@ -168,7 +172,7 @@ final class AlarmLog {
 
   private boolean isSwitchFound(PlacedEvent failure) {
     return switchFindingTimesMs
-        .getOrDefault(network.getUpperSwitch(failure.link()).name, List.of())
+        .getOrDefault(truth.getSwitchName(failure), List.of())
         .stream()
         .anyMatch(timeMs -> truth.isInTime(failure, timeMs));
   }

@@ -58,12 +58,12 @@ public record Case(String suite, String name, byte[] content) {
 
   /**
    * Returns the kinds of error that the scenario's key {@code forbidden_errors} lists. Without the
-   * key, those are false alarms.
+   * key, those are false alarms and false confirmations.
    */
   public List<ErrorKind> readForbiddenErrors() {
     return Objects.requireNonNullElse(
         Yaml.parse(name, content, Expectations.class).forbiddenErrors(),
-        List.of(ErrorKind.FALSE_ALARM));
+        List.of(ErrorKind.FALSE_ALARM, ErrorKind.FALSE_CONFIRMATION));
   }
 
   /**

@@ -15,6 +15,10 @@ public enum ErrorKind {
   NO_CORE_ALARM,
   SLOW,
   FALSE_ALARM,
+  /** A confirmed advisory had no fault behind it. */
+  FALSE_CONFIRMATION,
+  /** A failing switch got no confirmed advisory, or a second one, or an alarm on a port. */
+  SWITCH_ADVISORY,
   LIFE_CYCLE,
   COVERAGE;
 
@@ -27,6 +31,10 @@ public enum ErrorKind {
       case NO_CORE_ALARM -> run.faults().stream().anyMatch(Fault::isCoreAlarmMissing);
       case SLOW -> run.faults().stream().anyMatch(Fault::isSlow);
       case FALSE_ALARM -> !run.falseAlarms().isEmpty();
+      case FALSE_CONFIRMATION ->
+          run.eventAdvisories().stream().anyMatch(RunResult.EventAdvisory::isConfirmed);
+      case SWITCH_ADVISORY ->
+          !run.switchFailures().stream().allMatch(RunResult.SwitchFailure::hasSingleAdvisory);
       case LIFE_CYCLE ->
           behavior.prematureCloses()
                       + behavior.repeatedAlarms()

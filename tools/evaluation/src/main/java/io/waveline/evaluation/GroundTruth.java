@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.type.TypeReference;
 
 /** The rules by which an alarm of any method is right or false. */
@@ -34,6 +35,25 @@ final class GroundTruth {
     return faultsByLink.getOrDefault(link, List.of()).stream()
         .filter(fault -> isRecent(fault, windowEndMs))
         .max(Comparator.comparingLong(PlacedEvent::getStartMs));
+  }
+
+  /** Returns the name of the switch of one of {@link Simulation#getSwitchFailures}. */
+  String getSwitchName(PlacedEvent failure) {
+    return simulation.getNetwork().getUpperSwitch(failure.link()).name;
+  }
+
+  /** Returns the faults of the links of a failing switch. */
+  @SuppressWarnings("ReferenceEquality") // Two events can have equal parameters.
+  List<PlacedEvent> listFailingPorts(PlacedEvent failure) {
+    return simulation.getFaults().stream()
+        .filter(fault -> fault.event() == failure.event())
+        .toList();
+  }
+
+  /** Returns whether the switch {@code device} failed in the 120 s before the window's end. */
+  boolean hasRecentFailure(@Nullable String device, long windowEndMs) {
+    return simulation.getSwitchFailures().stream()
+        .anyMatch(failure -> getSwitchName(failure).equals(device) && isRecent(failure, windowEndMs));
   }
 
   static Map<String, Object> getParameters(PlacedEvent event) {

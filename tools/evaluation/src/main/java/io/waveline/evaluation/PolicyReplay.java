@@ -3,12 +3,13 @@ package io.waveline.evaluation;
 import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.detector.policy.Decision;
 import io.waveline.detector.policy.PolicyState;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.verdict.Signature;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 
 /**
  * Applies an alarm policy to recorded evidence, and judges the alarms that it would have raised.
@@ -16,10 +17,13 @@ import java.util.Locale;
 public final class PolicyReplay {
   private final AlarmPolicy policy;
 
+  private final List<Signature> promotedSignatures;
+
   private record Alarm(EvidenceLine line, String signature) {}
 
-  public PolicyReplay(AlarmPolicy policy) {
+  public PolicyReplay(AlarmPolicy policy, AnalysisSettings settings) {
     this.policy = policy;
+    promotedSignatures = settings.promotedSignatures();
   }
 
   /** Returns the runs of evaluations that were recorded, with this policy's alarms. */
@@ -77,11 +81,11 @@ public final class PolicyReplay {
       }
       previous = line;
       if (!isOpen) {
-        Decision decision = policy.decide(line.evidence(), state);
+        Decision decision = policy.decideWithPromotions(line.evidence(), state, promotedSignatures);
         state = decision.state();
         isOpen = decision.isAlarm() && line.evidence().canAlarm();
         if (isOpen) {
-          alarms.add(new Alarm(line, decision.signature().name().toLowerCase(Locale.ROOT)));
+          alarms.add(new Alarm(line, decision.signature().getLabel()));
         }
       }
     }

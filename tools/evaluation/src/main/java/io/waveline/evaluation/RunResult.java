@@ -31,6 +31,7 @@ public record RunResult(
     long recordCount,
     double elapsedS,
     List<Fault> faults,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<SwitchFailure> switchFailures,
     List<FalseAlarm> falseAlarms,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<EventAdvisory> eventAdvisories,
     List<FalseAlarm> oracleFalseAlarms,
@@ -70,6 +71,7 @@ public record RunResult(
         recordCount,
         elapsedS,
         newFaults,
+        switchFailures,
         newFalseAlarms,
         eventAdvisories,
         oracleFalseAlarms,
@@ -116,7 +118,7 @@ public record RunResult(
    * @param signature of that alarm, if it is from a {@link PolicyReplay}
    * @param suspectedFaultS as {@code alarmS}, for a {@code suspected_fault} advisory within the
    *     deadline
-   * @param confirmedS the same for a confirmed advisory of exactly the link
+   * @param confirmedS the same for a confirmed advisory of the link, or of a set with it
    * @param isSuspected whether a verdict listed the link as a suspect within the deadline
    * @param advisory of any other cause
    * @param advisoryCauses of all advisories that contained the link within the deadline
@@ -288,6 +290,30 @@ public record RunResult(
    */
   public record FaultAdvisory(
       double delayS, AdvisoryCause cause, int linkCount, boolean isAcceptable) {}
+
+  /**
+   * A failing switch, or a failing part of one.
+   *
+   * @param confirmedS from the onset to the first confirmed advisory of that switch, within the
+   *     deadline
+   * @param confirmedCount the confirmed advisories of the switch or of its failing ports
+   * @param listedPortCount the failing ports that the first one lists
+   */
+  public record SwitchFailure(
+      String kind,
+      String device,
+      double startS,
+      int portCount,
+      @Nullable Double confirmedS,
+      int confirmedCount,
+      int alarmCount,
+      int listedPortCount,
+      int otherListedPortCount) {
+    /** Returns whether a timely confirmed advisory of the switch is all that pages for it. */
+    public boolean hasSingleAdvisory() {
+      return confirmedS != null && confirmedCount == 1 && alarmCount == 0;
+    }
+  }
 
   /** An advisory without a fault; {@code nearbyEvents} is as in {@link FalseAlarm}. */
   public record EventAdvisory(

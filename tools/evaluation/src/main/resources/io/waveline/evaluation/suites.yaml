@@ -119,6 +119,15 @@ suites:
       events:
         - {type: switch_failure, start_s: {uniform: [180, 200]}}
 
+  # One failing switch in each run: all its ports, a line card, or its routes to some hosts.
+  switches:
+    failing-switch:
+      duration_s: 310
+      fabric: {regions: {choice: [1, 2]}, pods_per_region: {integer: [3, 6]}, racks_per_pod: {integer: [4, 10]}, hosts_per_rack: {integer: [6, 12]}}
+      export: {records_per_host_second: {log_uniform: [4, 14]}}
+      events:
+        - {type: {choice: [switch_failure, line_card_failure, line_card_failure, forwarding_table_failure]}, start_s: {uniform: [180, 190]}}
+
   exporters:
     # For one seed, the first two cases have the same fabric, traffic and events.
     one-vendor: {events: mixed_faults}
@@ -372,6 +381,24 @@ suites:
           kinds: [bulk_copy, core_bulk_copy, tenant_rate_limit, host_shaper, repeated_pauses, socket_memory_pressure, receive_queue_overload]
           repeat: 300
           every_s: 4
+
+    # The same for confirmed advisories, with the held-out kinds.
+    confirmation-stratified:
+      extends: cloud
+      duration_s: 600
+      fabric: {regions: 2, pods_per_region: 3, racks_per_pod: {integer: [6, 8]}, hosts_per_rack: {integer: [8, 10]}}
+      export: {records_per_host_second: {log_uniform: [4, 20]}}
+      events:
+        - {type: operations, repeat: 60, every_s: 5}
+        - type: operations
+          kinds: [microbursts, bulk_copy, core_bulk_copy, tenant_rate_limit, host_shaper, repeated_pauses, socket_memory_pressure, receive_queue_overload, memory_bandwidth_contention, pause_frames, priority_starvation, packet_reordering, transmit_queue_hang, neighbor_resolution_failure, offload_regression, host_crash, deep_buffer_elephants]
+          repeat: 100
+          every_s: 3
+        - type: operations
+          mix: uniform
+          kinds: [repeated_pauses, transmit_queue_hang, neighbor_resolution_failure, offload_regression, pause_frames, priority_starvation, power_cap, shared_buffer_exhaustion, in_service_upgrade, mtu_misconfiguration, conntrack_exhaustion, core_bulk_copy, broadcast_storm, ecn_misconfiguration]
+          repeat: 20
+          every_s: 15
 
   # Each switch samples 1 in 1,024 to 8,192 packets and exports their headers.
   sampling:

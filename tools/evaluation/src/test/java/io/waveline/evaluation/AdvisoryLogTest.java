@@ -9,7 +9,10 @@ import io.waveline.window.verdict.AdvisoryCause;
 import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
 import java.nio.charset.StandardCharsets;
+import io.waveline.simulator.PlacedEvent;
+import java.util.HashMap;
 import java.util.List;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +73,45 @@ class AdvisoryLogTest {
             List.of());
   }
 
+  /** L0 to L7 are the host links of tor0, and L8 is one of tor1. */
+  @ParameterizedTest
+  @CsvSource({"tor0, L0, true", "tor1, L0, false", "tor1, L8, false"})
+  void confirmedSwitchAdvisoryIsTrueOnlyForTheFailingSwitch(
+      String device, String link, boolean isTrue) {
+    Simulation simulation =
+        new Simulation(
+            ScenarioLoader.load(
+                "tiny",
+                1,
+                Map.of(
+                    "events",
+                    "[{type: line_card_failure, start_s: 10, port_fraction: 0.4, target: {link: L0}}]")));
+    PlacedEvent failure = simulation.getSwitchFailures().getFirst();
+    AdvisoryLog log = createLog(simulation, 30);
+    log.addEvents(
+        List.of(
+            createEvent(
+                simulation,
+                30,
+                Map.of("cause", "switch", "links", List.of(link), "device", device, "confirmed", true))));
+
+    assertThat(new GroundTruth(simulation).listFailingPorts(failure))
+        .map(PlacedEvent::getLinkId)
+        .containsExactly("L0", "L1", "L2", "L3");
+    assertThat(log.findSwitchAdvisory(failure).isPresent()).isEqualTo(isTrue);
+    assertThat(log.countConfirmations(failure, List.of("L0"))).isEqualTo(isTrue ? 1 : 0);
+    assertThat(log.findEventAdvisories()).hasSize(isTrue ? 0 : 1);
+  }
+
+  private static AdvisoryEvent createEvent(
+      Simulation simulation, int timeS, Map<String, Object> subject) {
+    long endMs = simulation.getStartMs() + 1000L * timeS;
+    Map<String, Object> fields = new HashMap<>(subject);
+    fields.putAll(
+        Map.of("sequence", 1, "type", "raised", "window", new AlarmEvent.Window(endMs - 5000, endMs), "coverage", 1));
+    return Json.MAPPER.convertValue(fields, AdvisoryEvent.class);
+  }
+
   private static Simulation createSimulation(boolean hasCounters) {
     return new Simulation(
         ScenarioLoader.parse(
@@ -87,25 +129,8 @@ class AdvisoryLogTest {
       Simulation simulation, AdvisoryCause cause, int timeS, String... links) {
     AdvisoryLog log =
         new AdvisoryLog(simulation, new GroundTruth(simulation), new EventAttribution(simulation));
-    long endMs = simulation.getStartMs() + 1000L * timeS;
     for (String link : links) {
-      log.addEvents(
-          List.of(
-              Json.MAPPER.convertValue(
-                  Map.of(
-                      "sequence",
-                      1,
-                      "type",
-                      "raised",
-                      "links",
-                      List.of(link),
-                      "cause",
-                      cause,
-                      "window",
-                      new AlarmEvent.Window(endMs - 5000, endMs),
-                      "coverage",
-                      1),
-                  AdvisoryEvent.class)));
+      log.addEvents(List.of(createEvent(simulation, timeS, Map.of("cause", cause, "links", List.of(link)))));
     }
     return log;
   }

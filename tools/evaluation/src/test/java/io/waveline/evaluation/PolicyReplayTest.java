@@ -10,7 +10,7 @@ import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.detector.policy.Decision;
 import io.waveline.detector.policy.Decision.Level;
 import io.waveline.detector.policy.PolicyState;
-import io.waveline.detector.policy.Signature;
+import io.waveline.window.verdict.Signature;
 import io.waveline.evaluation.RunResult.Fault;
 import io.waveline.window.AnalysisSettings;
 import java.io.IOException;
@@ -53,7 +53,7 @@ class PolicyReplayTest {
         .isEqualTo(whole.faults().stream().map(Fault::alarmS).toList());
     assertThatThrownBy(
             () ->
-                new PolicyReplay(AlarmPolicy.DEFAULT)
+                new PolicyReplay(AlarmPolicy.DEFAULT, AnalysisSettings.DEFAULT)
                     .replayDirectories(List.of(directory.resolve("whole"))))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining("with --record");
@@ -108,7 +108,7 @@ class PolicyReplayTest {
     AlarmPolicy eagerPolicy =
         (_, state) -> new Decision(Level.ALARM, Signature.PORT_COUNTERS, "", state);
 
-    RunResult result = new PolicyReplay(eagerPolicy).replayRun(recorded, lines);
+    RunResult result = new PolicyReplay(eagerPolicy, AnalysisSettings.DEFAULT).replayRun(recorded, lines);
 
     assertThat(result.falseAlarms()).map(RunResult.FalseAlarm::timeS).containsExactly(100.0, 350.0);
     assertThat(result.faults()).noneMatch(Fault::hasAlarm);
@@ -126,7 +126,7 @@ class PolicyReplayTest {
   }
 
   private static RunResult replayPolicy(AlarmPolicy policy) throws IOException {
-    return new PolicyReplay(policy)
+    return new PolicyReplay(policy, AnalysisSettings.DEFAULT)
         .replayDirectories(List.of(directory.resolve("recorded")))
         .getFirst();
   }

@@ -23,6 +23,11 @@ public enum Symptom {
     this.description = description;
   }
 
+  /** Returns whether some or all packets are lost, and not only delayed. */
+  public boolean dropsPackets() {
+    return this == LOSS || this == BLACKHOLE || this == FLAPPING;
+  }
+
   /** Returns a lowercase noun phrase for use in a sentence. */
   public String getDescription() {
     return description;

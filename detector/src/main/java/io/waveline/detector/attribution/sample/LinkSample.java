@@ -31,6 +31,11 @@ public final class LinkSample {
     }
   }
 
+  /** Removes the flows that began before {@code timeMs}. */
+  public void removeFlowsBefore(long timeMs) {
+    windows.replaceAll(window -> window.stream().filter(flow -> flow.startMs() >= timeMs).toList());
+  }
+
   /** Returns the flows in order of {@link LinkFlow#getExposureMs}. */
   public List<LinkFlow> listFlows() {
     return ReverseRecords.joinRecords(windows.stream().flatMap(List::stream).toList()).stream()

@@ -21,7 +21,7 @@ public final class Stalls {
   }
 
   /** Returns whether the flow stalled for longer than one lost segment explains. */
-  static boolean isBlocked(LinkFlow flow) {
+  public static boolean isBlocked(LinkFlow flow) {
     return flow.hasTrait(LinkFlow.UNANSWERED)
         || (isStalled(flow) && flow.durationMs() >= MIN_BLOCKED_MS);
   }
@@ -53,7 +53,7 @@ public final class Stalls {
   }
 
   /** A TCP record that ends before any retransmission was acknowledged, unless it was cut. */
-  static boolean isAcknowledged(LinkFlow flow) {
+  public static boolean isAcknowledged(LinkFlow flow) {
     return isShort(flow)
         && !flow.hasTrait(LinkFlow.UNANSWERED)
         && (flow.hasTrait(LinkFlow.NEW_CONNECTION)

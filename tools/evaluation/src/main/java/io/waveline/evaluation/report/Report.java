@@ -102,6 +102,7 @@ public final class Report {
             createClassTable("Faults by class", fault -> fault),
             AlarmTables.createKindTable(runs),
             AlarmTables.createClassTable(runs),
+            SwitchTable.createTable(runs),
             SignatureTable.createTable(runs),
             eventTables.createPrecisionTable()));
     tables.removeIf(table -> table.rows().isEmpty());
@@ -310,6 +311,12 @@ public final class Report {
       }
     }
     run.falseAlarms().forEach(alarm -> lines.add(formatFalseAlarm(alarm)));
+    run.eventAdvisories().stream()
+        .filter(RunResult.EventAdvisory::isConfirmed)
+        .forEach(advisory -> lines.add("false confirmation: " + Json.MAPPER.writeValueAsString(advisory)));
+    run.switchFailures().stream()
+        .filter(failure -> !failure.hasSingleAdvisory())
+        .forEach(failure -> lines.add("failing switch: " + Json.MAPPER.writeValueAsString(failure)));
     if (ErrorKind.LIFE_CYCLE.occursIn(run)) {
       lines.add("life cycle: " + Json.MAPPER.writeValueAsString(run.behavior()));
     }

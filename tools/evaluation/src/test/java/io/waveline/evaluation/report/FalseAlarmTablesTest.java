@@ -56,6 +56,7 @@ class FalseAlarmTablesTest {
             List.of(),
             List.of(),
             List.of(),
+            List.of(),
             Map.of(),
             new RunResult.Behavior(0, 0, 0, 0, 0, 0, 0, 0),
             new RunResult.Coverage(1, 0, 0, 0, 0, 0),
