@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.window.verdict.Signature;
 import io.waveline.window.verdict.Verdict;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,25 @@ class ConfirmedAdvisoryTest {
 
     fabric.runWindows(24, ceiling).assertOnlyConfirmed(HOST_LINK);
     assertThat(listAdvisoryChanges(fabric)).isEqualTo(AdvisoryTest.listConfirmationChanges(advisory));
+  }
+
+  @Test
+  void endsTheAdvisoryOfARecoveredSwitchBesideTheFaultOfOnePort() {
+    int rack = HOST / TestFabric.HOSTS_PER_RACK;
+    fabric.runWindows(12, HEALTHY);
+    fabric.runWindows(
+        12,
+        flow -> {
+          boolean crossesRack =
+              flow.source / TestFabric.HOSTS_PER_RACK == rack
+                  || flow.destination / TestFabric.HOSTS_PER_RACK == rack;
+          flow.durationMs += (crossesRack && fabric.random.nextInt(6) == 0) ? 200 : 0;
+        });
+    fabric.runWindows(48, TestFabric.slowLink(HOST_LINK));
+
+    List<String> changes = listAdvisoryChanges(fabric);
+    assertThat(changes).filteredOn(change -> change.startsWith("SWITCH")).last().asString().endsWith("RELOCALIZED");
+    assertThat(changes).filteredOn(change -> !change.startsWith("SWITCH")).isEqualTo(AdvisoryTest.listConfirmationChanges("SUSPECTED_FAULT [" + HOST_LINK + "]"));
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.waveline.window.verdict.AdvisoryReason;
 import io.waveline.window.verdict.Evidence;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,7 +172,10 @@ public final class Advisories {
     return (advisory.isOpen && proposal.subject().equals(advisory.subject)) ? 1 : 0;
   }
 
-  /** The feed identifies an advisory by its subject, so an equal subject takes precedence. */
+  /**
+   * The feed identifies an advisory by its subject, so an equal subject takes precedence. A link's
+   * own advisory precedes that of its switch.
+   */
   private Optional<Advisory> findOrAddAdvisory(Proposal proposal, List<Proposal> proposals) {
     Optional<Advisory> match =
         entries.stream()
@@ -188,7 +192,7 @@ public final class Advisories {
                                 !proposal.subject().isSwitch()
                                     && advisory.matchesProposal(proposal)
                                     && !hasOtherCause(advisory, proposal, proposals))
-                        .findFirst());
+                        .min(Comparator.comparing(advisory -> advisory.subject.isSwitch())));
     if (match.isPresent() || entries.size() >= MAX_ADVISORY_COUNT) {
       return match;
     }
@@ -198,11 +202,15 @@ public final class Advisories {
 
   /** Returns whether the link has an open {@code host_or_link} advisory. */
   public boolean hasHostAdvisory(String linkId) {
+    return hasOpenAdvisory(linkId, AdvisoryCause.HOST_OR_LINK);
+  }
+
+  boolean hasOpenAdvisory(String linkId, AdvisoryCause cause) {
     return entries.stream()
         .anyMatch(
             entry ->
                 entry.isOpen
-                    && entry.subject.cause() == AdvisoryCause.HOST_OR_LINK
+                    && entry.subject.cause() == cause
                     && entry.subject.containsLink(linkId));
   }
 

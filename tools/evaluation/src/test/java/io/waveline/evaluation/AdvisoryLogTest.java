@@ -10,6 +10,7 @@ import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
 import java.nio.charset.StandardCharsets;
 import io.waveline.simulator.PlacedEvent;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,7 +78,7 @@ class AdvisoryLogTest {
   @ParameterizedTest
   @CsvSource({"tor0, L0, true", "tor1, L0, false", "tor1, L8, false"})
   void confirmedSwitchAdvisoryIsTrueOnlyForTheFailingSwitch(
-      String device, String link, boolean isTrue) {
+      String device, String link, boolean isTrue) throws IOException {
     Simulation simulation =
         new Simulation(
             ScenarioLoader.load(
