@@ -50,7 +50,6 @@ confirmed advisory. [Accuracy](../../docs/accuracy.md#alarms) has the figures wi
 
 ## Left
 
-- Confirmed advisories have no alert of their own, no promotion to an alarm, and no review of a repair. A `host_or_link` conclusion is never confirmed.
-- Microbursts and bulk copies give far more than the 50 false confirmed advisories a week that the design allows.
+- Confirmed advisories have no review of a repair. [Confirmed advisories that page](confirmed-advisories.md) and [Failing switches](failing-switches.md) continue this work.
 - Loss on a host's only link raises no alarm. The design allows one only after a run of 100,000 events, which was not made.
 - The weekly rate of false alarms is not established: it needs the 66 runs of `week`, and kinds that nobody has seen yet.

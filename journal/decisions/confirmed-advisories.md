@@ -15,6 +15,7 @@ median of 30 s, and that under 50 confirmed advisories a week are false. About 1
 - **A link that blocks a hash of its flows is lasting after 10 s.** A restart or a missing route lets no flow pass, so the wait of 30 s excluded nothing there. The blackhole of the `tiny` scenario now gets its alarm after 15 to 25 s, in 12 of 12 seeds.
 - **Blindness ignores flows that cannot show the impairment.** Paced flows and datagrams without an answer looked like a spared service.
 - **After a wider event, the sample keeps only its last 15 s.** The flows of a switch's reboot distorted the fit of a later fault on one of its ports.
+- **Contrast needs a healthy link between the same tiers.** Two false alarms came in `held-out-2:7300001261`, where a longer path delayed all links between two regions. Their peers gave no evidence, and the links to other tiers passed the test.
 - **Promotion is an analysis setting, by signature.** It changes verdicts, so it must be in the log. A promoted fault gets its alarm in the window in which it would be confirmed, so the operator's
   record of confirmed advisories predicts the alarms.
 

@@ -126,7 +126,10 @@ class AdvisoryTest {
                 .toList();
     assertThat(listAdvisoryChanges(fabric.runWindows(20, HEALTHY)))
         .containsExactly(
-            advisory + " raised", advisory + " CONFIRMED", advisory + " raised", advisory + " RECOVERED");
+            advisory + " raised",
+            advisory + " CONFIRMED",
+            advisory + " raised",
+            advisory + " RECOVERED");
     assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 

@@ -41,7 +41,8 @@ class BaselineMemoryTest {
         .runWindows(6, HEALTHY)
         .runWindows(20, TestFabric.delayFlows(1, flow -> flow.hasHost(HOST)));
     fabric.assertOnlySuspected(HOST_LINK);
-    fabric.runWindows(TestFabric.LONG_LASTING_WINDOWS, TestFabric.delayFlows(1, flow -> flow.hasHost(HOST)));
+    fabric.runWindows(
+        TestFabric.LONG_LASTING_WINDOWS, TestFabric.delayFlows(1, flow -> flow.hasHost(HOST)));
     fabric.assertOnlyConfirmed(HOST_LINK);
   }
 

@@ -30,7 +30,8 @@ class ConfirmedAdvisoryTest {
     assertThat(listAdvisoryChanges(fabric)).containsExactly(advisory + " raised");
 
     fabric.runWindows(24, ceiling).assertOnlyConfirmed(HOST_LINK);
-    assertThat(listAdvisoryChanges(fabric)).isEqualTo(AdvisoryTest.listConfirmationChanges(advisory));
+    assertThat(listAdvisoryChanges(fabric))
+        .isEqualTo(AdvisoryTest.listConfirmationChanges(advisory));
   }
 
   @Test
@@ -48,8 +49,14 @@ class ConfirmedAdvisoryTest {
     fabric.runWindows(48, TestFabric.slowLink(HOST_LINK));
 
     List<String> changes = listAdvisoryChanges(fabric);
-    assertThat(changes).filteredOn(change -> change.startsWith("SWITCH")).last().asString().endsWith("RELOCALIZED");
-    assertThat(changes).filteredOn(change -> !change.startsWith("SWITCH")).isEqualTo(AdvisoryTest.listConfirmationChanges("SUSPECTED_FAULT [" + HOST_LINK + "]"));
+    assertThat(changes)
+        .filteredOn(change -> change.startsWith("SWITCH"))
+        .last()
+        .asString()
+        .endsWith("RELOCALIZED");
+    assertThat(changes)
+        .filteredOn(change -> !change.startsWith("SWITCH"))
+        .isEqualTo(AdvisoryTest.listConfirmationChanges("SUSPECTED_FAULT [" + HOST_LINK + "]"));
   }
 
   @Test
@@ -57,7 +64,8 @@ class ConfirmedAdvisoryTest {
     fabric.isGenerated = flow -> flow.key.sourcePort() % 3 == 0;
     fabric.runWindows(30, HEALTHY).runWindows(LONG_LASTING_WINDOWS + 12, SlowHostTest.slowHost(6));
 
-    assertThat(listAdvisoryChanges(fabric)).containsExactly("HOST_OR_LINK [" + HOST_LINK + "] raised");
+    assertThat(listAdvisoryChanges(fabric))
+        .containsExactly("HOST_OR_LINK [" + HOST_LINK + "] raised");
   }
 
   @Test
@@ -69,7 +77,8 @@ class ConfirmedAdvisoryTest {
     assertThat(fabric.verdicts)
         .flatMap(Verdict::advisoryChanges)
         .last()
-        .satisfies(change -> assertThat(change.summary()).contains("its signature is host_slowdown"));
+        .satisfies(
+            change -> assertThat(change.summary()).contains("its signature is host_slowdown"));
   }
 
   @Test

@@ -103,7 +103,8 @@ class FailingPortsTest {
     assertThat(fabric.listAlarmChanges())
         .containsExactlyInAnyOrderElementsOf(
             listPorts(racks).stream().map(port -> port + " raised").toList());
-    assertThat(AdvisoryTest.listAdvisoryChanges(fabric)).noneMatch(change -> change.startsWith("SWITCH"));
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .noneMatch(change -> change.startsWith("SWITCH"));
   }
 
   /** Gives a sixth of the flows on the spine's ports to {@code racks} a retransmission timeout. */

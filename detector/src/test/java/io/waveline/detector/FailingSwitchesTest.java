@@ -164,7 +164,9 @@ class FailingSwitchesTest {
 
   /** Asserts that all advisories name {@code device}, and that one of them is confirmed. */
   private static void assertOnlySwitch(List<Verdict> verdicts, String device) {
-    assertThat(listAdvisories(verdicts)).containsOnly("SWITCH " + device).hasSizeLessThanOrEqualTo(2);
+    assertThat(listAdvisories(verdicts))
+        .containsOnly("SWITCH " + device)
+        .hasSizeLessThanOrEqualTo(2);
     assertThat(TestFabric.listConfirmedLinks(verdicts)).hasSize(1);
   }
 

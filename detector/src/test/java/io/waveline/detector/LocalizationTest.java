@@ -104,7 +104,9 @@ class LocalizationTest {
 
     assertThat(fabric.listAlarmChanges()).isEmpty();
     assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
-        .isEqualTo(AdvisoryTest.listConfirmationChanges("LINK_SET [rack2-spine0, rack2-spine1, rack2-spine2, rack2-spine3]"));
+        .isEqualTo(
+            AdvisoryTest.listConfirmationChanges(
+                "LINK_SET [rack2-spine0, rack2-spine1, rack2-spine2, rack2-spine3]"));
   }
 
   @Test

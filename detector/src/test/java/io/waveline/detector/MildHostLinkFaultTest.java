@@ -38,7 +38,9 @@ class MildHostLinkFaultTest {
         .extracting(AdvisoryChange::symptom)
         .isEqualTo(Symptom.LATENCY);
 
-    fabric.runWindows(TestFabric.LONG_LASTING_WINDOWS - WINDOWS_PER_MINUTE, delay).assertOnlyConfirmed("host" + HOST);
+    fabric
+        .runWindows(TestFabric.LONG_LASTING_WINDOWS - WINDOWS_PER_MINUTE, delay)
+        .assertOnlyConfirmed("host" + HOST);
   }
 
   /** The lowest probability gives about 6% of the flows of {@link TestFabric} a timeout. */

@@ -76,7 +76,9 @@ class OpenMemoryBugsTest {
   private TestFabric runStep(String link, double delayMs) {
     TestFabric stepped = new TestFabric();
     stepped.spineRegion = fabric.spineRegion;
-    return stepped.runWindows(50, HEALTHY).runWindows(24, delayFlows(delayMs, flow -> flow.crosses(link)));
+    return stepped
+        .runWindows(50, HEALTHY)
+        .runWindows(24, delayFlows(delayMs, flow -> flow.crosses(link)));
   }
 
   private void runRamp(String link, double delayMs) {

@@ -117,7 +117,8 @@ final class SampledCablesTest {
             });
     assertThat(fabric.listAlarmChanges()).containsExactly("t3-s0-0 raised");
     // The advisory is raised again when it is confirmed.
-    assertThat(fabric.listAdvisories()).containsExactly("SUSPECTED_FAULT [t3-s0-0]", "SUSPECTED_FAULT [t3-s0-0]");
+    assertThat(fabric.listAdvisories())
+        .containsExactly("SUSPECTED_FAULT [t3-s0-0]", "SUSPECTED_FAULT [t3-s0-0]");
   }
 
   @Test

@@ -106,7 +106,11 @@ class SuspectedFaultTest {
 
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
     assertThat(listAdvisoryChanges(fabric))
-        .containsExactly(ADVISORY + " raised", ADVISORY + " CONFIRMED", ADVISORY + " raised", ADVISORY + " ALARMED");
+        .containsExactly(
+            ADVISORY + " raised",
+            ADVISORY + " CONFIRMED",
+            ADVISORY + " raised",
+            ADVISORY + " ALARMED");
   }
 
   @Test

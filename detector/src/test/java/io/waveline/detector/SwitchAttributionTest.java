@@ -91,7 +91,9 @@ class SwitchAttributionTest {
   void anAlarmFromDeficitsOutlastsTopologyChanges() {
     fabric.promoteConfirmedFaults();
     fabric.spinesExport = true;
-    fabric.runWindows(10, HEALTHY).runWindows(TestFabric.LONG_LASTING_WINDOWS, SwitchAttributionTest::losePackets);
+    fabric
+        .runWindows(10, HEALTHY)
+        .runWindows(TestFabric.LONG_LASTING_WINDOWS, SwitchAttributionTest::losePackets);
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
     for (int window = 0; window < 24; window++) {
       fabric.runWindows(1, SwitchAttributionTest::losePackets).idleHostCount++;
@@ -107,7 +109,9 @@ class SwitchAttributionTest {
     fabric.workerCount = 3;
     fabric.runWindows(10, HEALTHY);
     fabric.runWindows(5, SwitchAttributionTest::losePackets).assertOnlySuspected(UPLINK);
-    fabric.runWindows(TestFabric.LONG_LASTING_WINDOWS, SwitchAttributionTest::losePackets).assertOnlyConfirmed(UPLINK);
+    fabric
+        .runWindows(TestFabric.LONG_LASTING_WINDOWS, SwitchAttributionTest::losePackets)
+        .assertOnlyConfirmed(UPLINK);
     List<String> changes = listAdvisoryChanges(fabric);
     assertThat(listAdvisoryChanges(fabric.runWindows(25, SwitchAttributionTest::losePackets)))
         .isEqualTo(changes);

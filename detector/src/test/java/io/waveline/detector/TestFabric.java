@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
 import io.waveline.detector.offline.WindowAnalyzer;
-import io.waveline.detector.policy.AlarmPolicy;
-import io.waveline.detector.policy.Decision;
 import io.waveline.detector.step.WindowResult;
 import io.waveline.detector.step.WindowWorker;
 import io.waveline.fabric.Device;
@@ -331,7 +329,9 @@ final class TestFabric {
   }
 
   TestFabric promoteSignatures(Signature... signatures) {
-    settings = AnalysisSettings.withDefaults(null, null, null, null, settings.modelLagWindows(), List.of(signatures));
+    settings =
+        AnalysisSettings.withDefaults(
+            null, null, null, null, settings.modelLagWindows(), List.of(signatures));
     return this;
   }
 

@@ -32,7 +32,9 @@ class WrongInputsTest {
     fabric.runWindows(12, HEALTHY).runWindows(8, WrongInputsTest::stallUpwardFlow);
     assertThat(fabric.listAlarmChanges()).isEmpty();
     assertThat(listAdvisoryChanges(fabric))
-        .isEqualTo(AdvisoryTest.listConfirmationChanges("LINK_SET [rack2-spine0, rack2-spine1, rack2-spine2, rack2-spine3]"));
+        .isEqualTo(
+            AdvisoryTest.listConfirmationChanges(
+                "LINK_SET [rack2-spine0, rack2-spine1, rack2-spine2, rack2-spine3]"));
     assertThat(fabric.listProblemSubjects(InputProblem.Kind.CONTRADICTED_PORTS))
         .containsExactly("rack2");
   }

@@ -83,7 +83,13 @@ public record AnalysisSettings(
       long routingLookbackMs,
       long silentExporterTimeoutMs,
       int modelLagWindows) {
-    this(convergenceBoundMs, clockBoundMs, routingLookbackMs, silentExporterTimeoutMs, modelLagWindows, List.of());
+    this(
+        convergenceBoundMs,
+        clockBoundMs,
+        routingLookbackMs,
+        silentExporterTimeoutMs,
+        modelLagWindows,
+        List.of());
   }
 
   /** Returns settings with the default in place of each null. */

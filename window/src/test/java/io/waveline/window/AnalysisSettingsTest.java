@@ -11,19 +11,22 @@ import io.waveline.common.Json;
 import io.waveline.common.Yaml;
 import io.waveline.window.verdict.Signature;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AnalysisSettingsTest {
   @Test
   void encodesPromotedSignaturesInOneOrder() {
-    AnalysisSettings settings = parseSettings("promoted_signatures: [host_loss, core_loss, host_loss]");
+    AnalysisSettings settings =
+        parseSettings("promoted_signatures: [host_loss, core_loss, host_loss]");
     BinaryWriter writer = new BinaryWriter();
     settings.writeTo(writer);
 
-    assertThat(settings.promotedSignatures()).containsExactly(Signature.CORE_LOSS, Signature.HOST_LOSS);
-    assertThat(AnalysisSettings.readFrom(new BinaryReader(writer.toByteArray()))).isEqualTo(settings);
+    assertThat(settings.promotedSignatures())
+        .containsExactly(Signature.CORE_LOSS, Signature.HOST_LOSS);
+    assertThat(AnalysisSettings.readFrom(new BinaryReader(writer.toByteArray())))
+        .isEqualTo(settings);
     assertThat(Json.MAPPER.writeValueAsString(settings))
         .contains("\"promoted_signatures\":[\"core_loss\",\"host_loss\"]");
   }

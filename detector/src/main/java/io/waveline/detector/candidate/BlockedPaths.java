@@ -12,8 +12,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
 import java.util.stream.IntStream;
 
 /**
- * The other links on the paths of the blocked packets that descend a candidate. Those that ascend it
- * are left out, because correlated hashes can tie an uplink to the next.
+ * The other links on the paths of the blocked packets that descend a candidate. Those that ascend
+ * it are left out, because correlated hashes can tie an uplink to the next.
  */
 public final class BlockedPaths {
   /** The counts are halved at this many flows, so that they follow a change. */

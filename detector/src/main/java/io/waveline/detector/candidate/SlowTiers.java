@@ -36,7 +36,9 @@ public final class SlowTiers {
         .map(end -> 2 * candidate.getLink() + end);
   }
 
-  /** Returns the links of the switch at {@code end} that certainly lack the candidate's impairment. */
+  /**
+   * Returns the links of the switch at {@code end} that certainly lack the candidate's impairment.
+   */
   public static IntStream listHealthyLinks(Candidate candidate, int end, Topology topology) {
     int[] siblings = Siblings.listSiblings(topology, candidate.getLink(), end);
     return IntStream.range(0, siblings.length)

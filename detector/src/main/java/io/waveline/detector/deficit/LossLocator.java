@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Selects greedily the fewest sites that explain the deficits, and reports those that are links, or switches above the racks.
+ * Selects greedily the fewest sites that explain the deficits, and reports those that are links, or
+ * switches above the racks.
  */
 final class LossLocator {
   /** The score from which a site is selected, in nats. */

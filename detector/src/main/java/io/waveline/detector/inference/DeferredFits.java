@@ -49,7 +49,8 @@ final class DeferredFits {
     boolean isOpen =
         conclusion.kind() == Conclusion.Kind.LINK_FAULT
             || assessment.candidate().getEpisode().getWindowCount()
-                < (conclusion.kind() == Conclusion.Kind.SWITCH && conclusion.symptom().dropsPackets()
+                < (conclusion.kind() == Conclusion.Kind.SWITCH
+                        && conclusion.symptom().dropsPackets()
                     ? MIN_SWITCH_WINDOW_COUNT
                     : MIN_EPISODE_WINDOW_COUNT)
             || (assessment.revision().isPresent()

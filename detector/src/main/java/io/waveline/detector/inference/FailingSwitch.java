@@ -66,7 +66,10 @@ final class FailingSwitch {
     return otherDevice == device && advisory.isConfirmed();
   }
 
-  /** Returns whether {@code conclusion} began with the switch's failure, and is no delay, whose size would have to match too. */
+  /**
+   * Returns whether {@code conclusion} began with the switch's failure, and is no delay, whose size
+   * would have to match too.
+   */
   boolean hasOnset(Conclusion conclusion) {
     // The advisory has the earliest onset of any port.
     return conclusion.symptom() != Symptom.LATENCY
@@ -92,19 +95,25 @@ final class FailingSwitch {
         && (advisory.isConfirmed() || conclusion.getSource() == Source.PORT_COUNTERS)) {
       return true;
     }
-    if (!advisory.isEstablished() || conclusion.measurement().isPresent() || !carriesSlowFlows(evidence) || isHealthyPort(evidence.link)) {
+    if (!advisory.isEstablished()
+        || conclusion.measurement().isPresent()
+        || !carriesSlowFlows(evidence)
+        || isHealthyPort(evidence.link)) {
       return false;
     }
     // Of two switches with the same slow flows, one must keep its advisory. One link's outliers
     // that avoid this switch are no evidence for a second switch.
     boolean canBeExplained =
         conclusion.kind() == Conclusion.Kind.SWITCH
-            ? computeRate(advisory.links().stream()) > computeRate(located.location().links().stream().mapToInt(Integer::intValue))
+            ? computeRate(advisory.links().stream())
+                > computeRate(located.location().links().stream().mapToInt(Integer::intValue))
             : computeAvoidingEvidence(evidence) < MIN_AVOIDING_EVIDENCE;
     // A switch that drops by destination gives the links to those destinations a higher rate.
     return canBeExplained
         && (!hasHigherRate(evidence.link)
-            || (conclusion.kind() != Conclusion.Kind.SWITCH && advisory.isConfirmed() && hasOnset(conclusion)));
+            || (conclusion.kind() != Conclusion.Kind.SWITCH
+                && advisory.isConfirmed()
+                && hasOnset(conclusion)));
   }
 
   /** All flows of such a port cross the switch, but not its failing part. */
@@ -187,7 +196,9 @@ final class FailingSwitch {
   private boolean hasHigherRate(int link) {
     return FastLog.computeExcessEvidence(
             countOutliers(IntStream.of(link)),
-            MAX_RATE_RATIO * computeRate(advisory.links().stream().filter(other -> other != link)) * countFlows(IntStream.of(link)))
+            MAX_RATE_RATIO
+                * computeRate(advisory.links().stream().filter(other -> other != link))
+                * countFlows(IntStream.of(link)))
         >= MIN_RATE_EVIDENCE;
   }
 

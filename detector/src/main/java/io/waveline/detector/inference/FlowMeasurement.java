@@ -105,7 +105,8 @@ final class FlowMeasurement {
       LinkFault fault, boolean isHostLink, boolean seesAddresses) {
     FlowSelection flows = selectExposedFlows(fault);
     Map<String, List<Stratum>> strata = new TreeMap<>();
-    strata.put("service port", splitFlows(fault, flows, LinkFlow::servicePort, MIN_INFORMATIVE_EVIDENCE));
+    strata.put(
+        "service port", splitFlows(fault, flows, LinkFlow::servicePort, MIN_INFORMATIVE_EVIDENCE));
     // The class is known from a flow's peer group, which an unanswered attempt lacks. Schedulers
     // select by class every day, so a class that cannot show the fault still counts against it.
     if (!fault.blocksFlows()) {
@@ -114,7 +115,8 @@ final class FlowMeasurement {
           splitFlows(
               fault,
               flows.filterFlows(flow -> !flow.hasTrait(LinkFlow.UNANSWERED)),
-              flow -> GroupKey.getDscp(flow.groupKey()), 0));
+              flow -> GroupKey.getDscp(flow.groupKey()),
+              0));
     }
     if (!seesAddresses) {
       strata.put(
@@ -199,8 +201,8 @@ final class FlowMeasurement {
   }
 
   /**
-   * The flows alternate between the two folds in order of time. Those with less evidence than {@code
-   * minEvidence} are left out.
+   * The flows alternate between the two folds in order of time. Those with less evidence than
+   * {@code minEvidence} are left out.
    */
   private static List<Stratum> splitFlows(
       LinkFault fault, FlowSelection flows, ToIntFunction<LinkFlow> attribute, double minEvidence) {

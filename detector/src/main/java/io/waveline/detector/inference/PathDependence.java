@@ -7,16 +7,16 @@ import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.function.IntToDoubleFunction;
 
 /**
  * Finds a switch that drops packets by their destination. A cable cannot see which links a packet
@@ -85,11 +85,14 @@ final class PathDependence {
                     Branch::addBranch));
     Set<Integer> nearDevices =
         IntStream.concat(IntStream.of(link, nearLink), listUplinks(link))
-            .flatMap(near -> IntStream.range(0, 2).map(end -> Siblings.getEndDevice(topology, near, end)))
+            .flatMap(
+                near ->
+                    IntStream.range(0, 2).map(end -> Siblings.getEndDevice(topology, near, end)))
             .boxed()
             .collect(Collectors.toSet());
     return uplinksByDevice.entrySet().stream()
-        .filter(entry -> topology.getTier(entry.getKey()) > 1 && !nearDevices.contains(entry.getKey()))
+        .filter(
+            entry -> topology.getTier(entry.getKey()) > 1 && !nearDevices.contains(entry.getKey()))
         .filter(entry -> entry.getValue().blockedCount >= MIN_BLOCKED_SHARE * paths.getFlowCount())
         .min(Comparator.comparingInt(entry -> topology.getTier(entry.getKey())))
         .map(entry -> new Port(entry.getKey(), entry.getValue().link));

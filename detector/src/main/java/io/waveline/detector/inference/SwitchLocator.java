@@ -49,7 +49,12 @@ final class SwitchLocator {
    * @param stallsMostFlows whether the fit is a loss so heavy that blocking gives it too
    */
   private record ImpairedPort(
-      int link, Symptom symptom, long onsetMs, Source source, double delayMs, boolean stallsMostFlows) {
+      int link,
+      Symptom symptom,
+      long onsetMs,
+      Source source,
+      double delayMs,
+      boolean stallsMostFlows) {
     static ImpairedPort create(Assessment assessment, Conclusion conclusion) {
       return new ImpairedPort(
           assessment.candidate().getLink(),
@@ -61,7 +66,10 @@ final class SwitchLocator {
               .filter(_ -> conclusion.symptom() == Symptom.LATENCY)
               .map(result -> result.fault().fit().impairment().getValue(Parameter.DELAY_MS))
               .orElse(0.0),
-          assessment.attribution().filter(result -> result.fault().hasTimeoutsInMostFlows()).isPresent());
+          assessment
+              .attribution()
+              .filter(result -> result.fault().hasTimeoutsInMostFlows())
+              .isPresent());
     }
 
     private boolean mayBeBlocked() {
@@ -115,7 +123,8 @@ final class SwitchLocator {
           conclusion.description());
     }
     if (conclusion.kind() == Kind.HOST_OR_LINK
-        && (!conclusion.symptom().dropsPackets() || assessment.hasObjection(Category.UNIFORM_SLOWDOWN))) {
+        && (!conclusion.symptom().dropsPackets()
+            || assessment.hasObjection(Category.UNIFORM_SLOWDOWN))) {
       return located;
     }
     return findCommonOnset(assessment, located)
@@ -124,8 +133,8 @@ final class SwitchLocator {
   }
 
   /**
-   * Returns whether {@code conclusion} names a switch, and faults of one or two of its cables cannot
-   * account for the evidence. Such faults slow all its links to the other tier too.
+   * Returns whether {@code conclusion} names a switch, and faults of one or two of its cables
+   * cannot account for the evidence. Such faults slow all its links to the other tier too.
    */
   boolean isSwitchShown(Assessment assessment, Conclusion conclusion) {
     if (conclusion.kind() != Kind.SWITCH) {
@@ -196,7 +205,8 @@ final class SwitchLocator {
     return links.stream();
   }
 
-  private Optional<LocatedConclusion> findCommonOnset(Assessment assessment, LocatedConclusion located) {
+  private Optional<LocatedConclusion> findCommonOnset(
+      Assessment assessment, LocatedConclusion located) {
     return listSwitchEnds(assessment.candidate().getLink())
         .mapToObj(end -> findCommonOnsetAt(assessment, end, located))
         .flatMap(Optional::stream)
@@ -213,7 +223,8 @@ final class SwitchLocator {
     Conclusion conclusion = located.conclusion();
     int device = Siblings.getEndDevice(topology, candidate.getLink(), end);
     boolean isKnown =
-        failingSwitches.stream().anyMatch(failing -> failing.isConfirmed(device) && failing.hasOnset(conclusion));
+        failingSwitches.stream()
+            .anyMatch(failing -> failing.isConfirmed(device) && failing.hasOnset(conclusion));
     if (!isKnown && !located.location().isSingleLink()) {
       return Optional.empty();
     }
@@ -281,12 +292,12 @@ final class SwitchLocator {
         .flatMap(candidate -> new PathDependence(candidate, observation).findDroppingPort())
         .map(
             port ->
-              createConclusion(
-                  conclusion,
-                  port.device(),
-                  IntStream.of(port.link()),
-                  "%s drops the packets to some destinations, which other paths reach"
-                      .formatted(topology.getDeviceName(port.device()))));
+                createConclusion(
+                    conclusion,
+                    port.device(),
+                    IntStream.of(port.link()),
+                    "%s drops the packets to some destinations, which other paths reach"
+                        .formatted(topology.getDeviceName(port.device()))));
   }
 
   private static IntStream listLinks(LocatedConclusion located) {

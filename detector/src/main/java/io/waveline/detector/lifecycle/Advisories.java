@@ -35,7 +35,8 @@ public final class Advisories {
    * @param links its affected ports
    * @param isEstablished whether it is open, or more than one window has proposed it
    */
-  public record SwitchAdvisory(int device, BitSet links, long onsetMs, boolean isEstablished, boolean isConfirmed) {}
+  public record SwitchAdvisory(
+      int device, BitSet links, long onsetMs, boolean isEstablished, boolean isConfirmed) {}
 
   /**
    * Ends each advisory with a link id that passes to another cable. That of a switch stays, because
@@ -83,7 +84,9 @@ public final class Advisories {
         .toList();
   }
 
-  /** Returns whether the open advisory of a switch has replaced the unconfirmed {@code advisory}. */
+  /**
+   * Returns whether the open advisory of a switch has replaced the unconfirmed {@code advisory}.
+   */
   boolean isReplacedBySwitch(Advisory advisory) {
     return !advisory.isConfirmed
         && !advisory.subject.isSwitch()
@@ -128,8 +131,8 @@ public final class Advisories {
   /**
    * Gives each advisory one of a window's {@code proposals}, which are ordered strongest first: the
    * first suspected fault, the first that is confirmed or has its subject, or else the first that
-   * matches. Those of one switch add their ports to it. The result
-   * begins with the supersessions of {@link #endedEntries}.
+   * matches. Those of one switch add their ports to it. The result begins with the supersessions of
+   * {@link #endedEntries}.
    */
   List<AdvisoryChange> applyProposals(List<Proposal> proposals, long endMs, Topology topology) {
     Map<Advisory, Proposal> selected = new LinkedHashMap<>();
@@ -153,7 +156,8 @@ public final class Advisories {
   }
 
   private static Proposal mergeProposals(Proposal first, Proposal later, Advisory advisory) {
-    Proposal selected = rankProposal(later, advisory) > rankProposal(first, advisory) ? later : first;
+    Proposal selected =
+        rankProposal(later, advisory) > rankProposal(first, advisory) ? later : first;
     return first.subject().hasSameSwitch(later.subject())
         ? selected.withSubject(first.subject().addLinks(later.subject()))
         : selected;

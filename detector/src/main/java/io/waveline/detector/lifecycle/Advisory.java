@@ -139,7 +139,8 @@ final class Advisory {
     if (isDue && isOpen) {
       changes.add(
           createSupersession(
-              (proposedSubject.equals(subject) || (isSameSwitch && !isConfirmed && proposal.isConfirmed()))
+              (proposedSubject.equals(subject)
+                      || (isSameSwitch && !isConfirmed && proposal.isConfirmed()))
                   ? AdvisoryReason.CONFIRMED
                   : AdvisoryReason.RELOCALIZED,
               proposal.candidate().summarizeEvidence()));

@@ -62,7 +62,8 @@ record Proposal(
   }
 
   Proposal withSubject(Subject newSubject) {
-    return new Proposal(newSubject, linkId, candidate, conclusion, hypothesis, summary, isConfirmed);
+    return new Proposal(
+        newSubject, linkId, candidate, conclusion, hypothesis, summary, isConfirmed);
   }
 
   AdvisoryChange createChange(boolean isRaisedConfirmed) {

@@ -19,7 +19,9 @@ public interface AlarmPolicy {
    */
   Decision decide(FaultEvidence evidence, PolicyState state);
 
-  /** As {@link #decide}, but a confirmed fault of one link with a promoted signature is an alarm. */
+  /**
+   * As {@link #decide}, but a confirmed fault of one link with a promoted signature is an alarm.
+   */
   default Decision decideWithPromotions(
       FaultEvidence evidence, PolicyState state, Collection<Signature> promotedSignatures) {
     Decision decision = decide(evidence, state);

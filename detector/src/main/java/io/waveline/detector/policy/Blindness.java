@@ -27,8 +27,8 @@ final class Blindness {
   private static final double MAX_SPARED_EVIDENCE = 3;
 
   /**
-   * In nats, of the flows outside the main stratum. If that has nearly all flows, one spared flow is
-   * all that can be seen of the others.
+   * In nats, of the flows outside the main stratum. If that has nearly all flows, one spared flow
+   * is all that can be seen of the others.
    */
   private static final double MIN_MINORITY_EVIDENCE = -0.5;
 
@@ -50,7 +50,9 @@ final class Blindness {
     }
     for (Map.Entry<String, List<Stratum>> attribute : flows.strata().entrySet()) {
       if (computeSparedEvidence(attribute.getValue())
-          >= MAX_SPARED_EVIDENCE + STRATUM_TOLERANCE * attribute.getValue().size() + computeBlockingTolerance(attribute.getValue(), evidence)) {
+          >= MAX_SPARED_EVIDENCE
+              + STRATUM_TOLERANCE * attribute.getValue().size()
+              + computeBlockingTolerance(attribute.getValue(), evidence)) {
         return Outcome.fail("some flows are spared by their %s".formatted(attribute.getKey()));
       }
       if (computeBreadthEvidence(attribute.getValue()) < MIN_BREADTH_EVIDENCE

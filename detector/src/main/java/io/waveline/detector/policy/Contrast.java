@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Tests that the impairment is confined to the link. A cause in a device impairs the device's other
@@ -72,10 +73,22 @@ final class Contrast {
               .formatted(parallel.impairedCount(), parallel.linkCount()));
     }
     if (outcomes.stream().allMatch(outcome -> outcome.status() == Status.PASSED)) {
+      if (evidence.source() == Source.FLOW_DURATIONS && isTierUntested(ends, parallel)) {
+        return Outcome.leaveAmbiguous("no link between the same tiers is shown to be healthy");
+      }
       return Outcome.pass(
           outcomes.stream().map(Outcome::detail).collect(Collectors.joining(" and ")));
     }
     return outcomes.stream().max(Comparator.comparing(Outcome::status)).orElseThrow();
+  }
+
+  /** The links to other tiers rule out a cause in a switch, but none in the link's whole tier. */
+  private static boolean isTierUntested(List<End> ends, ControlGroup parallel) {
+    List<ControlGroup> groups =
+        Stream.concat(ends.stream().map(End::peerLinks), Stream.of(parallel)).toList();
+    return ends.stream().noneMatch(End::hasHealthyCable)
+        && groups.stream().anyMatch(group -> group.linkCount() > 0)
+        && groups.stream().noneMatch(Contrast::isHealthy);
   }
 
   private static Outcome testEnd(End end, Source source) {

@@ -8,12 +8,16 @@ public final class NamingRules {
   /** Outlasts the longest supported polling interval, 30 s. */
   private static final long COUNTER_TIMEOUT_MS = 40_000;
 
-  /** Bursts, copies and busy hosts mostly end within this time, and a fault lasts until its repair. */
+  /**
+   * Bursts, copies and busy hosts mostly end within this time, and a fault lasts until its repair.
+   */
   private static final long MAX_COMMON_EVENT_MS = 600_000;
 
   private NamingRules() {}
 
-  /** Returns whether an impairment of {@code elapsedMs} is too long for the load that imitates it. */
+  /**
+   * Returns whether an impairment of {@code elapsedMs} is too long for the load that imitates it.
+   */
   public static boolean outlastsCommonEvents(long elapsedMs) {
     return elapsedMs >= MAX_COMMON_EVENT_MS;
   }

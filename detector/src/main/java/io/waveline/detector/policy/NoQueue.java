@@ -95,7 +95,10 @@ final class NoQueue {
         && flows.impairment().affectedShare() < 1;
   }
 
-  /** One full port can exhaust the buffer that all share, which then drops in all directions. The hosts of a rack can all slow down together. */
+  /**
+   * One full port can exhaust the buffer that all share, which then drops in all directions. The
+   * hosts of a rack can all slow down together.
+   */
   private static boolean mayBeSharedBuffer(FaultEvidence evidence) {
     FaultEvidence.Switch device = evidence.failingSwitch();
     return device != null
@@ -139,7 +142,8 @@ final class NoQueue {
     }
     if (mayBeShaper(evidence)) {
       String detail = "a shaper in the host could slow the flows in the same way";
-      return Objects.requireNonNull(evidence.flows()).impairment().timeoutRate() > HEAVY_TIMEOUT_RATE
+      return Objects.requireNonNull(evidence.flows()).impairment().timeoutRate()
+              > HEAVY_TIMEOUT_RATE
           ? Outcome.leaveAmbiguous(detail)
           : Outcome.markCommon(detail);
     }
@@ -184,7 +188,8 @@ final class NoQueue {
     if (impairment.isDistinctOutage()) {
       return Optional.of("flows are blocked");
     }
-    if (flows.directionEvidence() >= MIN_DIRECTION_EVIDENCE + FLOW_ERROR_EVIDENCE * flows.flowCount()) {
+    if (flows.directionEvidence()
+        >= MIN_DIRECTION_EVIDENCE + FLOW_ERROR_EVIDENCE * flows.flowCount()) {
       return Optional.of("both directions are impaired");
     }
     // A scheduler can give some of the flows any delay or ceiling.
@@ -213,7 +218,9 @@ final class NoQueue {
   private static boolean hasHeavyLoss(Impairment impairment, Symptom symptom) {
     return symptom == Symptom.LOSS
         && (impairment.heavyLossEvidence() >= MIN_HEAVY_LOSS_EVIDENCE
-            || (impairment.timeoutRate() > HEAVY_TIMEOUT_RATE && impairment.affectedShare() == 1 && !impairment.hasExactCeiling()));
+            || (impairment.timeoutRate() > HEAVY_TIMEOUT_RATE
+                && impairment.affectedShare() == 1
+                && !impairment.hasExactCeiling()));
   }
 
   private static boolean isLoadReliable(Load load) {

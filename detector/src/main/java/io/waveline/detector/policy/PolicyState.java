@@ -19,7 +19,12 @@ import io.waveline.common.BinaryWriter;
  *     from being confirmed
  */
 public record PolicyState(
-    long firstMs, long latestMs, int eventCount, long sharedUntilMs, boolean isConfined, int consistentWinCount) {
+    long firstMs,
+    long latestMs,
+    int eventCount,
+    long sharedUntilMs,
+    boolean isConfined,
+    int consistentWinCount) {
   public static final PolicyState INITIAL = new PolicyState(0, 0);
 
   private static final int FIRST_VERSION_WITH_SPAN = 13;
@@ -34,17 +39,20 @@ public record PolicyState(
   }
 
   PolicyState withSpan(long newFirstMs, long newLatestMs) {
-    return new PolicyState(newFirstMs, newLatestMs, eventCount, sharedUntilMs, isConfined, consistentWinCount);
+    return new PolicyState(
+        newFirstMs, newLatestMs, eventCount, sharedUntilMs, isConfined, consistentWinCount);
   }
 
   /** Returns the state whose span is that of a further event. */
   PolicyState addEvent(long newFirstMs, long newLatestMs) {
     int newCount = newFirstMs > sharedUntilMs ? eventCount + 1 : 0;
-    return new PolicyState(newFirstMs, newLatestMs, newCount, sharedUntilMs, isConfined, consistentWinCount);
+    return new PolicyState(
+        newFirstMs, newLatestMs, newCount, sharedUntilMs, isConfined, consistentWinCount);
   }
 
   PolicyState withConfinement(boolean isNowConfined) {
-    return new PolicyState(firstMs, latestMs, eventCount, sharedUntilMs, isNowConfined, consistentWinCount);
+    return new PolicyState(
+        firstMs, latestMs, eventCount, sharedUntilMs, isNowConfined, consistentWinCount);
   }
 
   PolicyState addWin(boolean isConsistent) {
@@ -64,7 +72,7 @@ public record PolicyState(
         .writeVarLong(eventCount)
         .writeVarLong(sharedUntilMs)
         .writeBoolean(isConfined)
-.writeVarLong(consistentWinCount);
+        .writeVarLong(consistentWinCount);
   }
 
   /** {@code version} is that of the watchlist's section. */
@@ -73,7 +81,12 @@ public record PolicyState(
     long latestMs = reader.readVarLong();
     if (version >= FIRST_VERSION_WITH_SPAN) {
       return new PolicyState(
-          firstMs, latestMs, reader.readVarInt(), reader.readVarLong(), reader.readBoolean(), reader.readVarInt());
+          firstMs,
+          latestMs,
+          reader.readVarInt(),
+          reader.readVarLong(),
+          reader.readBoolean(),
+          reader.readVarInt());
     }
     // Earlier versions have the times and two counts of wins, which show no fresh flows.
     reader.readVarInt();

@@ -87,9 +87,11 @@ public record PositiveEvidencePolicy(Set<Criterion> criteria) {
         : Level.SUSPECTED;
   }
 
-  private static boolean allowsConfirmation(Status status, FaultEvidence evidence, PolicyState span) {
+  private static boolean allowsConfirmation(
+      Status status, FaultEvidence evidence, PolicyState span) {
     // The onset of a measured loss moves with the windows that its monitor keeps.
-    long elapsedMs = Math.max(evidence.windowEndMs() - evidence.onsetMs(), span.latestMs() - span.firstMs());
+    long elapsedMs =
+        Math.max(evidence.windowEndMs() - evidence.onsetMs(), span.latestMs() - span.firstMs());
     return switch (status) {
       case PASSED, AMBIGUOUS -> true;
       case COMMON -> NamingRules.outlastsCommonEvents(elapsedMs);
@@ -107,7 +109,8 @@ public record PositiveEvidencePolicy(Set<Criterion> criteria) {
 
   private static String describeDecision(
       Level level, FaultEvidence evidence, Map<Criterion, Outcome> outcomes) {
-    String passed = "tests passed: " + describeOutcomes(outcomes, status -> status == Status.PASSED);
+    String passed =
+        "tests passed: " + describeOutcomes(outcomes, status -> status == Status.PASSED);
     String unmet = describeOutcomes(outcomes, status -> status != Status.PASSED);
     boolean isLink = evidence.extent() == Extent.LINK;
     String caveat = unmet.isEmpty() ? "" : (isLink ? "an alarm needs " : "not passed: ") + unmet;

@@ -30,6 +30,15 @@ class ContrastTest {
               link.parallelLinks = EvidenceBuilder.HEALTHY;
             }),
         createCase(
+            "a longer path between regions, whose other links give no evidence",
+            Status.AMBIGUOUS,
+            link -> {
+              ControlGroup untested = new ControlGroup(1, 0, 0, false);
+              link.lowerEnd = new End("border", untested, EvidenceBuilder.HEALTHY, false, false, 0);
+              link.upperEnd = link.lowerEnd;
+              link.parallelLinks = ControlGroup.EMPTY;
+            }),
+        createCase(
             "a fault beside one faulty sibling",
             Status.PASSED,
             link -> {

@@ -96,7 +96,9 @@ final class EvidenceBuilder {
         ONSET_MS,
         canAlarm,
         extent,
-        extent == Extent.SWITCH ? new FaultEvidence.Switch(upperEnd.device(), true, isHostLink, hasCongestedPort) : null,
+        extent == Extent.SWITCH
+            ? new FaultEvidence.Switch(upperEnd.device(), true, isHostLink, hasCongestedPort)
+            : null,
         isHostLink,
         isDownwardOnly,
         source,
@@ -117,7 +119,12 @@ final class EvidenceBuilder {
         timeline,
         source == Source.FLOW_DURATIONS
             ? new Flows(
-                200, impairment, directionEvidence, windowMegabytes, passesFlowsMeanwhile, Map.of("service port", strata))
+                200,
+                impairment,
+                directionEvidence,
+                windowMegabytes,
+                passesFlowsMeanwhile,
+                Map.of("service port", strata))
             : null);
   }
 }

@@ -13,7 +13,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The timeline has the evidence of the flows by the second of their start. */
 class PersistenceTest {
   @ParameterizedTest
-  @CsvSource({"false, 10, FAILED", "false, 11, PASSED", "true, 20, FAILED", "true, 21, AMBIGUOUS", "true, 30, AMBIGUOUS", "true, 31, PASSED"})
+  @CsvSource({
+    "false, 10, FAILED",
+    "false, 11, PASSED",
+    "true, 20, FAILED",
+    "true, 21, AMBIGUOUS",
+    "true, 30, AMBIGUOUS",
+    "true, 31, PASSED"
+  })
   void needsTenSecondsOfStartsAndThirtyForBlocking(
       boolean isBlocking, int durationS, Status expected) {
     assertThat(
@@ -24,7 +31,8 @@ class PersistenceTest {
 
   @ParameterizedTest
   @CsvSource({"false, PASSED", "true, FAILED"})
-  void needsTenSecondsBetweenSwitchesIfOtherFlowsPassMeanwhile(boolean isHostLink, Status expected) {
+  void needsTenSecondsBetweenSwitchesIfOtherFlowsPassMeanwhile(
+      boolean isHostLink, Status expected) {
     EvidenceBuilder link = new EvidenceBuilder();
     link.setBlackhole();
     link.passesFlowsMeanwhile = true;

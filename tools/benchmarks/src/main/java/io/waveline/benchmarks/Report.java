@@ -158,12 +158,15 @@ public record Report(List<Column> phases, List<FaultResult> faults, List<String>
                         .formatted(alarm.link(), alarm.window().startMs())));
     observer.advisories().stream()
         .filter(AdvisoryEvent::raisesConfirmedAdvisory)
-        .filter(advisory -> observer.faults().stream().noneMatch(fault -> containsFault(advisory, fault)))
+        .filter(
+            advisory ->
+                observer.faults().stream().noneMatch(fault -> containsFault(advisory, fault)))
         .forEach(
             advisory ->
                 failures.add(
                     "false confirmed advisory on %s in the window at %d"
-                        .formatted(String.join(", ", advisory.links()), advisory.window().startMs())));
+                        .formatted(
+                            String.join(", ", advisory.links()), advisory.window().startMs())));
     long endMs = observer.phases().getLast().phase().endMs();
     Schedule schedule = observer.schedule();
     List<FaultResult> results = new ArrayList<>();

@@ -171,9 +171,7 @@ final class AlarmLog {
   }
 
   private boolean isSwitchFound(PlacedEvent failure) {
-    return switchFindingTimesMs
-        .getOrDefault(truth.getSwitchName(failure), List.of())
-        .stream()
+    return switchFindingTimesMs.getOrDefault(truth.getSwitchName(failure), List.of()).stream()
         .anyMatch(timeMs -> truth.isInTime(failure, timeMs));
   }
 

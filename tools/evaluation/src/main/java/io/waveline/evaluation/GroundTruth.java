@@ -53,7 +53,8 @@ final class GroundTruth {
   /** Returns whether the switch {@code device} failed in the 120 s before the window's end. */
   boolean hasRecentFailure(@Nullable String device, long windowEndMs) {
     return simulation.getSwitchFailures().stream()
-        .anyMatch(failure -> getSwitchName(failure).equals(device) && isRecent(failure, windowEndMs));
+        .anyMatch(
+            failure -> getSwitchName(failure).equals(device) && isRecent(failure, windowEndMs));
   }
 
   static Map<String, Object> getParameters(PlacedEvent event) {

@@ -3,20 +3,20 @@ package io.waveline.evaluation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Json;
+import io.waveline.simulator.PlacedEvent;
 import io.waveline.simulator.Simulation;
 import io.waveline.simulator.scenario.ScenarioLoader;
 import io.waveline.window.verdict.AdvisoryCause;
 import io.waveline.window.verdict.AdvisoryEvent;
 import io.waveline.window.verdict.AlarmEvent;
-import java.nio.charset.StandardCharsets;
-import io.waveline.simulator.PlacedEvent;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdvisoryLogTest {
@@ -94,7 +94,15 @@ class AdvisoryLogTest {
             createEvent(
                 simulation,
                 30,
-                Map.of("cause", "switch", "links", List.of(link), "device", device, "confirmed", true))));
+                Map.of(
+                    "cause",
+                    "switch",
+                    "links",
+                    List.of(link),
+                    "device",
+                    device,
+                    "confirmed",
+                    true))));
 
     assertThat(new GroundTruth(simulation).listFailingPorts(failure))
         .map(PlacedEvent::getLinkId)
@@ -109,7 +117,15 @@ class AdvisoryLogTest {
     long endMs = simulation.getStartMs() + 1000L * timeS;
     Map<String, Object> fields = new HashMap<>(subject);
     fields.putAll(
-        Map.of("sequence", 1, "type", "raised", "window", new AlarmEvent.Window(endMs - 5000, endMs), "coverage", 1));
+        Map.of(
+            "sequence",
+            1,
+            "type",
+            "raised",
+            "window",
+            new AlarmEvent.Window(endMs - 5000, endMs),
+            "coverage",
+            1));
     return Json.MAPPER.convertValue(fields, AdvisoryEvent.class);
   }
 
@@ -131,7 +147,8 @@ class AdvisoryLogTest {
     AdvisoryLog log =
         new AdvisoryLog(simulation, new GroundTruth(simulation), new EventAttribution(simulation));
     for (String link : links) {
-      log.addEvents(List.of(createEvent(simulation, timeS, Map.of("cause", cause, "links", List.of(link)))));
+      log.addEvents(
+          List.of(createEvent(simulation, timeS, Map.of("cause", cause, "links", List.of(link)))));
     }
     return log;
   }

@@ -106,7 +106,7 @@ class LinkPartitionsTest {
       export: {records_per_host_second: 12}
       events:
         - {type: loss, start_s: 60, duration_s: 80, direction: both, loss_rate: 0.1, target: {tier: host}}
-        - {type: loss, start_s: 65, direction: both, loss_rate: 0.1, repeat: 2, target: {tier: rack}}
+        - {type: loss, start_s: 65, direction: both, loss_rate: 0.1, repeat: 3, target: {tier: rack}}
         - {type: blackhole, start_s: 125, direction: both, flow_fraction: 0.5, target: {tier: spine}}
         - {type: incast, start_s: 100, duration_s: 30}
         - {type: drain, start_s: 90, duration_s: 40, target: {tier: spine}}

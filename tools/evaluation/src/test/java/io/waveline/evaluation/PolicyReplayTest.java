@@ -10,9 +10,9 @@ import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.detector.policy.Decision;
 import io.waveline.detector.policy.Decision.Level;
 import io.waveline.detector.policy.PolicyState;
-import io.waveline.window.verdict.Signature;
 import io.waveline.evaluation.RunResult.Fault;
 import io.waveline.window.AnalysisSettings;
+import io.waveline.window.verdict.Signature;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -108,7 +108,8 @@ class PolicyReplayTest {
     AlarmPolicy eagerPolicy =
         (_, state) -> new Decision(Level.ALARM, Signature.PORT_COUNTERS, "", state);
 
-    RunResult result = new PolicyReplay(eagerPolicy, AnalysisSettings.DEFAULT).replayRun(recorded, lines);
+    RunResult result =
+        new PolicyReplay(eagerPolicy, AnalysisSettings.DEFAULT).replayRun(recorded, lines);
 
     assertThat(result.falseAlarms()).map(RunResult.FalseAlarm::timeS).containsExactly(100.0, 350.0);
     assertThat(result.faults()).noneMatch(Fault::hasAlarm);

@@ -218,9 +218,12 @@ final class Timeline {
 
   /** Returns consecutive ports of the switch above {@code link}, that of {@code link} included. */
   private int[] selectFailingLinks(int link, double portFraction) {
-    IntList links = IntArrayList.toList(network.getUpperSwitch(link).listCables().map(cable -> cable / 2));
+    IntList links =
+        IntArrayList.toList(network.getUpperSwitch(link).listCables().map(cable -> cable / 2));
     int count =
-        Math.min(links.size(), Math.max(MIN_FAILING_PORT_COUNT, (int) Math.round(portFraction * links.size())));
+        Math.min(
+            links.size(),
+            Math.max(MIN_FAILING_PORT_COUNT, (int) Math.round(portFraction * links.size())));
     int fromIndex = Math.min(links.indexOf(link), links.size() - count);
     return links.subList(fromIndex, fromIndex + count).toIntArray();
   }

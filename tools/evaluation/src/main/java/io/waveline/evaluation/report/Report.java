@@ -313,10 +313,13 @@ public final class Report {
     run.falseAlarms().forEach(alarm -> lines.add(formatFalseAlarm(alarm)));
     run.eventAdvisories().stream()
         .filter(RunResult.EventAdvisory::isConfirmed)
-        .forEach(advisory -> lines.add("false confirmation: " + Json.MAPPER.writeValueAsString(advisory)));
+        .forEach(
+            advisory ->
+                lines.add("false confirmation: " + Json.MAPPER.writeValueAsString(advisory)));
     run.switchFailures().stream()
         .filter(failure -> !failure.hasSingleAdvisory())
-        .forEach(failure -> lines.add("failing switch: " + Json.MAPPER.writeValueAsString(failure)));
+        .forEach(
+            failure -> lines.add("failing switch: " + Json.MAPPER.writeValueAsString(failure)));
     if (ErrorKind.LIFE_CYCLE.occursIn(run)) {
       lines.add("life cycle: " + Json.MAPPER.writeValueAsString(run.behavior()));
     }

@@ -12,7 +12,16 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(
       value = Effect.Fault.class,
-      names = {"loss", "reduced_rate", "latency", "blackhole", "flapping", "switch_failure", "line_card_failure", "forwarding_table_failure"}),
+      names = {
+        "loss",
+        "reduced_rate",
+        "latency",
+        "blackhole",
+        "flapping",
+        "switch_failure",
+        "line_card_failure",
+        "forwarding_table_failure"
+      }),
   @JsonSubTypes.Type(
       value = Effect.Incast.class,
       names = {"incast", "burst_incast", "rack_incast"}),

@@ -51,7 +51,8 @@ public record Condition(
     }
     // The links of one failing switch have one interval, and so select the same hosts.
     return (byDestination
-            ? SeededRandom.deriveFraction(interval.startUs(), isData ? flow.destination : flow.source)
+            ? SeededRandom.deriveFraction(
+                interval.startUs(), isData ? flow.destination : flow.source)
             : SeededRandom.deriveFraction(flow.id, causeIndex))
         < flowFraction;
   }

@@ -2,7 +2,6 @@ package io.waveline.simulator.traffic;
 
 import io.waveline.simulator.network.Forwarding;
 import io.waveline.simulator.network.Route;
-import io.waveline.simulator.scenario.SeededRandom;
 import io.waveline.simulator.scenario.TrafficSpec;
 import java.util.function.Supplier;
 
