@@ -43,7 +43,7 @@ public final class DiagnosticsPass implements LinkPass {
         .ifPresent(
             window -> {
               DiagnosticsRequest.Fabric fabric =
-                  DiagnosticsRequest.Fabric.readFrom(new BinaryReader(window.encodedFabric()));
+                  window.fabric();
               for (PodDiagnostics pod : statesByPod.values()) {
                 pod.idleCables()
                     .addWindow(view.getTopology(), pod.links(), window.statistics(), reply);

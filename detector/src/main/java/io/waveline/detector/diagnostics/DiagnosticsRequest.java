@@ -1,5 +1,6 @@
 package io.waveline.detector.diagnostics;
 
+import java.util.stream.Stream;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.localization.ReportedInterfaces;
@@ -33,7 +34,7 @@ record DiagnosticsRequest(
   record Losses(LossResponse response, AckSensitivity acks, boolean hasMeasuredAcks) {}
 
   /**
-   * The inputs of {@link LinkClassifier} that are equal for all partitions.
+   * The inputs of {@link LinkClassifier} that concern the whole fabric.
    *
    * @param dominantCause of most of the window's records, if they are unusable
    * @param stoppedCause of a link whose records have stopped
@@ -48,23 +49,16 @@ record DiagnosticsRequest(
       BitSet distrustedSwitches,
       BitSet maskedDevices,
       ReportedInterfaces interfaces) {
-    byte[] encode(Topology topology) {
-      BinaryWriter writer = new BinaryWriter().writeBoolean(hasScoredRecords);
+    /** The interfaces are those of {@code endSwitches}, since their sets can be large. */
+private void writeTo(BinaryWriter writer, BitSet endSwitches) { writer.writeBoolean(hasScoredRecords);
       writer.writeString(dominantCause == null ? "" : dominantCause.name());
       writer.writeString(stoppedCause.name());
-      RangeIndex devices = RangeIndex.ofCount(topology.getDeviceCount());
-      List.of(
-              uncoveredSwitches,
-              distrustedSwitches,
-              maskedDevices,
-              interfaces.memberSwitches(),
-              interfaces.egressSwitches(),
-              interfaces.ingressSwitches())
-          .forEach(set -> devices.writeLinks(writer, set));
-      return writer.toByteArray();
-    }
+      Stream.concat(Stream.of(uncoveredSwitches, distrustedSwitches, maskedDevices), Stream.of(interfaces.memberSwitches(), interfaces.egressSwitches(), interfaces.ingressSwitches()).map(set -> intersectSets(set, endSwitches))).forEach(set -> RangeIndex.ofCount(set.length()).writeLinks(writer, set));
+}
 
-    static Fabric readFrom(BinaryReader reader) {
+private static BitSet intersectSets(BitSet first, BitSet second) { BitSet common = (BitSet) second.clone(); common.and(first); return common; }
+
+private static Fabric readFrom(BinaryReader reader) {
       boolean hasScoredRecords = reader.readBoolean();
       String dominantCause = reader.readString();
       return new Fabric(
@@ -82,15 +76,13 @@ record DiagnosticsRequest(
   }
 
   /**
-   * @param encodedFabric a {@link Fabric}
+   
    * @param impairedLinks those with an alarm or advisory that was open before the window
    * @param statistics at least {@link Statistic#NAMED_CABLE} of the partition's links
    */
-  @SuppressWarnings("ArrayRecordComponent") // Requests are never compared.
-  record Window(
-      byte[] encodedFabric, BitSet unobservedLinks, BitSet impairedLinks, CounterMap statistics) {
-    private void writeTo(BinaryWriter writer, RangeIndex links) {
-      links.writeLinks(writer.writeBytes(encodedFabric), unobservedLinks);
+  record Window(Fabric fabric, BitSet unobservedLinks, BitSet impairedLinks, CounterMap statistics) {
+    private void writeTo(BinaryWriter writer, RangeIndex links, BitSet endSwitches) { fabric.writeTo(writer, endSwitches);
+links.writeLinks(writer, unobservedLinks);
       links.writeLinks(writer, impairedLinks);
       CounterMap namedCables = new CounterMap();
       for (IndexRange range : links.listRanges()) {
@@ -105,8 +97,7 @@ record DiagnosticsRequest(
 
     private static Window readFrom(BinaryReader reader) {
       Window window =
-          new Window(
-              reader.readBytes(),
+          new Window(Fabric.readFrom(reader),
               RangeIndex.readLinks(reader),
               RangeIndex.readLinks(reader),
               new CounterMap());
@@ -116,7 +107,7 @@ record DiagnosticsRequest(
   }
 
   /** Returns the request for the partition of {@code links}. */
-  byte[] encode(RangeIndex links) {
+  byte[] encode(RangeIndex links, BitSet endSwitches) {
     BinaryWriter writer = new BinaryWriter().writeBoolean(isWarmingUp);
     links.writeLinks(writer, standbyLinks);
     writer.writeBoolean(losses.isPresent());
@@ -127,7 +118,7 @@ record DiagnosticsRequest(
           writer.writeBoolean(present.hasMeasuredAcks);
         });
     writer.writeBoolean(window.isPresent());
-    window.ifPresent(present -> present.writeTo(writer, links));
+    window.ifPresent(present -> present.writeTo(writer, links, endSwitches));
     return writer.toByteArray();
   }
 

@@ -65,9 +65,7 @@ public final class LinkDiagnostics {
   }
 
   /** Returns each link partition's request in a window that is not analyzed. */
-  public List<byte[]> createRequests(PartitionLayout layout, boolean isWarmingUp) {
-    return encodeRequests(
-        layout,
+  public List<byte[]> createRequests(PartitionLayout layout, Topology topology, boolean isWarmingUp) { return encodeRequests(layout, topology,
         new DiagnosticsRequest(isWarmingUp, standbyLinks, Optional.empty(), Optional.empty()));
   }
 
@@ -83,10 +81,7 @@ public final class LinkDiagnostics {
       Supplier<LossResponse> lossResponse,
       Watchlist watchlist,
       BitSet distrustedSwitches) {
-    return encodeRequests(
-        layout,
-        new DiagnosticsRequest(
-            observation.isWarmingUp(),
+    return encodeRequests(layout, observation.getTopology(), new DiagnosticsRequest(observation.isWarmingUp(),
             standbyLinks,
             observation.isWarmingUp()
                 ? Optional.empty()
@@ -98,9 +93,9 @@ public final class LinkDiagnostics {
                 : Optional.empty()));
   }
 
-  private static List<byte[]> encodeRequests(PartitionLayout layout, DiagnosticsRequest request) {
+  private static List<byte[]> encodeRequests(PartitionLayout layout, Topology topology, DiagnosticsRequest request) {
     return IntStream.range(0, layout.getLinkPartitionCount())
-        .mapToObj(partition -> request.encode(RangeIndex.of(layout.getLinks(partition))))
+        .mapToObj(partition -> request.encode(RangeIndex.of(layout.getLinks(partition)), layout.getEndSwitches(partition, topology)))
         .toList();
   }
 
@@ -138,7 +133,7 @@ public final class LinkDiagnostics {
             maskedDevices,
             ReportedInterfaces.of(statistics));
     return new DiagnosticsRequest.Window(
-        fabric.encode(topology), unobservedLinks, impairedLinks, statistics);
+        fabric, unobservedLinks, impairedLinks, statistics);
   }
 
   public static RecordCounts countRecords(CounterMap statistics) {

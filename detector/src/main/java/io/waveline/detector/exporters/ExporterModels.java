@@ -125,7 +125,7 @@ public final class ExporterModels {
         racks.put(device, RackTraffic.measureRack(model, row, device, layout));
       }
     }
-    writer.writeList(racks.values(), RackTraffic::writeTo);
+    RackMedians.writeSample(racks.values(), writer);
   }
 
   /** Unlike {@link #learnWindow}, this also takes incomplete windows. */

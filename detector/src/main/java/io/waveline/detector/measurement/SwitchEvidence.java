@@ -165,7 +165,10 @@ public final class SwitchEvidence {
         headers.listRetainedLinks(context, opaqueSwitches));
   }
 
-  /** See {@link MissingTraffic#listDroppedLinks}. */
+  /** See {@link MissingTraffic#startProbes}. */
+public void startProbes(Observation observation) { missingTraffic.startProbes(observation); }
+
+/** See {@link MissingTraffic#listDroppedLinks}. */
   public IntStream listDroppedLinks() {
     return missingTraffic.listDroppedLinks();
   }

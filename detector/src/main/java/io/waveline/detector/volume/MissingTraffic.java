@@ -1,5 +1,6 @@
 package io.waveline.detector.volume;
 
+import java.util.function.Supplier;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
@@ -48,7 +49,10 @@ public final class MissingTraffic implements FaultSource {
   /** By directed link. */
   private final TreeMap<Integer, VolumeDrop> drops = new TreeMap<>();
 
-  /** By link, for the present window. */
+  /** By directed link: the probe counts of drops that begin in the present window. */
+private final Map<Integer, Supplier<Double>> startedProbes = new TreeMap<>();
+
+/** By link, for the present window. */
   private final Map<Integer, Conclusion> conclusions = new TreeMap<>();
 
   @Override
@@ -78,7 +82,13 @@ public final class MissingTraffic implements FaultSource {
                 : Topology.NONE);
   }
 
-  public void advanceWindow(Observation observation) {
+  /** Begins to measure the routes of the window's new drops, which needs no further reply. */
+public void startProbes(Observation observation) {
+long startMs = observation.context().startMs();
+observation.scans().droppedDirectedLinks().stream().filter(link -> !observation.getTopology().isHostLink(link >> 1) && !drops.containsKey(link)).limit(MAX_RECHECKED_LINK_COUNT).forEach(link -> startedProbes.put(link, observation.parallelism().startTask(() -> VolumeDrop.countUsualProbes(link, startMs, observation))));
+}
+
+public void advanceWindow(Observation observation) {
 
     drops.entrySet().removeIf(entry -> entry.getValue().hasEnded(entry.getKey(), observation));
     observation.scans().droppedDirectedLinks().stream()
@@ -166,8 +176,13 @@ public final class MissingTraffic implements FaultSource {
                 .filter(entry -> entry.getValue().isUnmeasured())
                 .limit(MAX_RECHECKED_LINK_COUNT)
                 .toList(),
-            entry -> entry.setValue(entry.getValue().measureRoutes(entry.getKey(), observation)));
-  }
+            entry -> entry.setValue(measureRoutes(entry.getKey(), entry.getValue(), observation)));
+startedProbes.clear(); }
+
+private VolumeDrop measureRoutes(int directedLink, VolumeDrop drop, Observation observation) {
+Supplier<Double> probeCount = startedProbes.get(directedLink);
+return probeCount == null ? drop.measureRoutes(directedLink, observation) : drop.withProbeCount(probeCount.get());
+}
 
   /**
    * A drop that outlasts the drain or gap that accounted for it begins anew. Core links are probed
