@@ -105,7 +105,8 @@ final class EvidenceRound implements DetectorRound {
                 List.of(diagnosticsRequests.get(), loadRequests.get())),
             rows,
             workerQuery.toByteArray());
-state.watchlist().switches.startProbes(observation); }
+    state.watchlist().switches.startProbes(observation);
+  }
 
   @Override
   public RoundRequest getRequest() {

@@ -62,7 +62,10 @@ final class UnusableWindow implements DetectorRound {
                     scope
                         .getState()
                         .diagnostics()
-                        .createRequests(scope.getLayout(), counted.getTopology(), scope.getState().isWarmingUp()),
+                        .createRequests(
+                            scope.getLayout(),
+                            counted.getTopology(),
+                            scope.getState().isWarmingUp()),
                     LoadPass.createEmptyRequests(scope.getLayout()))),
             new LinkSelection(counted.getTopology())
                 .addLinks(portSpeedsGbps.keySet().stream().mapToInt(Integer::intValue)),

@@ -1,6 +1,5 @@
 package io.waveline.detector.diagnostics;
 
-import io.waveline.common.BinaryReader;
 import io.waveline.detector.observation.LinkPass;
 import io.waveline.detector.observation.LinkView;
 import io.waveline.detector.partition.LinkRange;
@@ -42,12 +41,10 @@ public final class DiagnosticsPass implements LinkPass {
         .window()
         .ifPresent(
             window -> {
-              DiagnosticsRequest.Fabric fabric =
-                  window.fabric();
               for (PodDiagnostics pod : statesByPod.values()) {
                 pod.idleCables()
                     .addWindow(view.getTopology(), pod.links(), window.statistics(), reply);
-                new LinkClassifier(view, pod, request.isWarmingUp(), window, fabric)
+                new LinkClassifier(view, pod, request.isWarmingUp(), window, window.fabric())
                     .classifyLinks(reply);
               }
             });

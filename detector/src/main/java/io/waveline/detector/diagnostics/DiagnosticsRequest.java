@@ -1,6 +1,5 @@
 package io.waveline.detector.diagnostics;
 
-import java.util.stream.Stream;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.localization.ReportedInterfaces;
@@ -9,7 +8,6 @@ import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.RangeIndex;
 import io.waveline.detector.rounds.Statistic;
 import io.waveline.detector.sampling.AckSensitivity;
-import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.UnmonitoredLinks.Cause;
 import java.util.BitSet;
 import java.util.List;
@@ -49,16 +47,28 @@ record DiagnosticsRequest(
       BitSet distrustedSwitches,
       BitSet maskedDevices,
       ReportedInterfaces interfaces) {
-    /** The interfaces are those of {@code endSwitches}, since their sets can be large. */
-private void writeTo(BinaryWriter writer, BitSet endSwitches) { writer.writeBoolean(hasScoredRecords);
+    /** Of the sets that can be large, a partition gets only its {@code endSwitches}. */
+    private void writeTo(BinaryWriter writer, BitSet endSwitches) {
+      writer.writeBoolean(hasScoredRecords);
       writer.writeString(dominantCause == null ? "" : dominantCause.name());
       writer.writeString(stoppedCause.name());
-      Stream.concat(Stream.of(uncoveredSwitches, distrustedSwitches, maskedDevices), Stream.of(interfaces.memberSwitches(), interfaces.egressSwitches(), interfaces.ingressSwitches()).map(set -> intersectSets(set, endSwitches))).forEach(set -> RangeIndex.ofCount(set.length()).writeLinks(writer, set));
-}
+      List.of(
+              intersectSets(uncoveredSwitches, endSwitches),
+              distrustedSwitches,
+              maskedDevices,
+              intersectSets(interfaces.memberSwitches(), endSwitches),
+              intersectSets(interfaces.egressSwitches(), endSwitches),
+              intersectSets(interfaces.ingressSwitches(), endSwitches))
+          .forEach(set -> RangeIndex.ofCount(set.length()).writeLinks(writer, set));
+    }
 
-private static BitSet intersectSets(BitSet first, BitSet second) { BitSet common = (BitSet) second.clone(); common.and(first); return common; }
+    private static BitSet intersectSets(BitSet first, BitSet second) {
+      BitSet common = (BitSet) second.clone();
+      common.and(first);
+      return common;
+    }
 
-private static Fabric readFrom(BinaryReader reader) {
+    private static Fabric readFrom(BinaryReader reader) {
       boolean hasScoredRecords = reader.readBoolean();
       String dominantCause = reader.readString();
       return new Fabric(
@@ -76,13 +86,14 @@ private static Fabric readFrom(BinaryReader reader) {
   }
 
   /**
-   
    * @param impairedLinks those with an alarm or advisory that was open before the window
    * @param statistics at least {@link Statistic#NAMED_CABLE} of the partition's links
    */
-  record Window(Fabric fabric, BitSet unobservedLinks, BitSet impairedLinks, CounterMap statistics) {
-    private void writeTo(BinaryWriter writer, RangeIndex links, BitSet endSwitches) { fabric.writeTo(writer, endSwitches);
-links.writeLinks(writer, unobservedLinks);
+  record Window(
+      Fabric fabric, BitSet unobservedLinks, BitSet impairedLinks, CounterMap statistics) {
+    private void writeTo(BinaryWriter writer, RangeIndex links, BitSet endSwitches) {
+      fabric.writeTo(writer, endSwitches);
+      links.writeLinks(writer, unobservedLinks);
       links.writeLinks(writer, impairedLinks);
       CounterMap namedCables = new CounterMap();
       for (IndexRange range : links.listRanges()) {
@@ -97,7 +108,8 @@ links.writeLinks(writer, unobservedLinks);
 
     private static Window readFrom(BinaryReader reader) {
       Window window =
-          new Window(Fabric.readFrom(reader),
+          new Window(
+              Fabric.readFrom(reader),
               RangeIndex.readLinks(reader),
               RangeIndex.readLinks(reader),
               new CounterMap());

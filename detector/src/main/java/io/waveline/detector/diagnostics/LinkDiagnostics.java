@@ -65,7 +65,11 @@ public final class LinkDiagnostics {
   }
 
   /** Returns each link partition's request in a window that is not analyzed. */
-  public List<byte[]> createRequests(PartitionLayout layout, Topology topology, boolean isWarmingUp) { return encodeRequests(layout, topology,
+  public List<byte[]> createRequests(
+      PartitionLayout layout, Topology topology, boolean isWarmingUp) {
+    return encodeRequests(
+        layout,
+        topology,
         new DiagnosticsRequest(isWarmingUp, standbyLinks, Optional.empty(), Optional.empty()));
   }
 
@@ -81,7 +85,11 @@ public final class LinkDiagnostics {
       Supplier<LossResponse> lossResponse,
       Watchlist watchlist,
       BitSet distrustedSwitches) {
-    return encodeRequests(layout, observation.getTopology(), new DiagnosticsRequest(observation.isWarmingUp(),
+    return encodeRequests(
+        layout,
+        observation.getTopology(),
+        new DiagnosticsRequest(
+            observation.isWarmingUp(),
             standbyLinks,
             observation.isWarmingUp()
                 ? Optional.empty()
@@ -93,9 +101,14 @@ public final class LinkDiagnostics {
                 : Optional.empty()));
   }
 
-  private static List<byte[]> encodeRequests(PartitionLayout layout, Topology topology, DiagnosticsRequest request) {
+  private static List<byte[]> encodeRequests(
+      PartitionLayout layout, Topology topology, DiagnosticsRequest request) {
     return IntStream.range(0, layout.getLinkPartitionCount())
-        .mapToObj(partition -> request.encode(RangeIndex.of(layout.getLinks(partition)), layout.getEndSwitches(partition, topology)))
+        .mapToObj(
+            partition ->
+                request.encode(
+                    RangeIndex.of(layout.getLinks(partition)),
+                    layout.getEndSwitches(partition, topology)))
         .toList();
   }
 
@@ -132,8 +145,7 @@ public final class LinkDiagnostics {
             contradictedSwitches,
             maskedDevices,
             ReportedInterfaces.of(statistics));
-    return new DiagnosticsRequest.Window(
-        fabric, unobservedLinks, impairedLinks, statistics);
+    return new DiagnosticsRequest.Window(fabric, unobservedLinks, impairedLinks, statistics);
   }
 
   public static RecordCounts countRecords(CounterMap statistics) {

@@ -166,9 +166,11 @@ public final class SwitchEvidence {
   }
 
   /** See {@link MissingTraffic#startProbes}. */
-public void startProbes(Observation observation) { missingTraffic.startProbes(observation); }
+  public void startProbes(Observation observation) {
+    missingTraffic.startProbes(observation);
+  }
 
-/** See {@link MissingTraffic#listDroppedLinks}. */
+  /** See {@link MissingTraffic#listDroppedLinks}. */
   public IntStream listDroppedLinks() {
     return missingTraffic.listDroppedLinks();
   }

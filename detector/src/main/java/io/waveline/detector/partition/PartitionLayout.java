@@ -1,9 +1,9 @@
 package io.waveline.detector.partition;
 
-import java.util.BitSet;
 import io.waveline.fabric.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,7 @@ public final class PartitionLayout {
 
   private final Map<Integer, BitSet> endSwitches = new ConcurrentHashMap<>();
 
-/** The first link of each link partition in each of the three ranges, in ascending order. */
+  /** The first link of each link partition in each of the three ranges, in ascending order. */
   private final int[] rangeStarts;
 
   private PartitionLayout(Topology topology, int maxLinkCount) {
@@ -118,18 +118,25 @@ public final class PartitionLayout {
   }
 
   /** Returns the switches at the ends of the partition's links. Callers do not modify the set. */
-public BitSet getEndSwitches(int linkPartition, Topology topology) {
-return endSwitches.computeIfAbsent(linkPartition, _ -> {
-BitSet switches = new BitSet();
-getLinks(linkPartition).listLinks().forEach(link -> {
-switches.set(topology.getTargetDevice(2 * link));
-if (!topology.isHostLink(link)) { switches.set(topology.getSourceDevice(2 * link)); }
-});
-return switches;
-});
-}
+  public BitSet getEndSwitches(int linkPartition, Topology topology) {
+    return endSwitches.computeIfAbsent(
+        linkPartition,
+        _ -> {
+          BitSet switches = new BitSet();
+          getLinks(linkPartition)
+              .listLinks()
+              .forEach(
+                  link -> {
+                    switches.set(topology.getTargetDevice(2 * link));
+                    if (!topology.isHostLink(link)) {
+                      switches.set(topology.getSourceDevice(2 * link));
+                    }
+                  });
+          return switches;
+        });
+  }
 
-public int findLinkPartition(int link) {
+  public int findLinkPartition(int link) {
     int index = Arrays.binarySearch(rangeStarts, link);
     index = index < 0 ? -index - 2 : index;
     // An empty range has the start of its successor.

@@ -1,6 +1,5 @@
 package io.waveline.detector.volume;
 
-import java.util.function.Supplier;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -50,9 +50,9 @@ public final class MissingTraffic implements FaultSource {
   private final TreeMap<Integer, VolumeDrop> drops = new TreeMap<>();
 
   /** By directed link: the probe counts of drops that begin in the present window. */
-private final Map<Integer, Supplier<Double>> startedProbes = new TreeMap<>();
+  private final Map<Integer, Supplier<Double>> startedProbes = new TreeMap<>();
 
-/** By link, for the present window. */
+  /** By link, for the present window. */
   private final Map<Integer, Conclusion> conclusions = new TreeMap<>();
 
   @Override
@@ -83,12 +83,22 @@ private final Map<Integer, Supplier<Double>> startedProbes = new TreeMap<>();
   }
 
   /** Begins to measure the routes of the window's new drops, which needs no further reply. */
-public void startProbes(Observation observation) {
-long startMs = observation.context().startMs();
-observation.scans().droppedDirectedLinks().stream().filter(link -> !observation.getTopology().isHostLink(link >> 1) && !drops.containsKey(link)).limit(MAX_RECHECKED_LINK_COUNT).forEach(link -> startedProbes.put(link, observation.parallelism().startTask(() -> VolumeDrop.countUsualProbes(link, startMs, observation))));
-}
+  public void startProbes(Observation observation) {
+    long startMs = observation.context().startMs();
+    observation.scans().droppedDirectedLinks().stream()
+        .filter(
+            link -> !observation.getTopology().isHostLink(link >> 1) && !drops.containsKey(link))
+        .limit(MAX_RECHECKED_LINK_COUNT)
+        .forEach(
+            link ->
+                startedProbes.put(
+                    link,
+                    observation
+                        .parallelism()
+                        .startTask(() -> VolumeDrop.countUsualProbes(link, startMs, observation))));
+  }
 
-public void advanceWindow(Observation observation) {
+  public void advanceWindow(Observation observation) {
 
     drops.entrySet().removeIf(entry -> entry.getValue().hasEnded(entry.getKey(), observation));
     observation.scans().droppedDirectedLinks().stream()
@@ -177,12 +187,15 @@ public void advanceWindow(Observation observation) {
                 .limit(MAX_RECHECKED_LINK_COUNT)
                 .toList(),
             entry -> entry.setValue(measureRoutes(entry.getKey(), entry.getValue(), observation)));
-startedProbes.clear(); }
+    startedProbes.clear();
+  }
 
-private VolumeDrop measureRoutes(int directedLink, VolumeDrop drop, Observation observation) {
-Supplier<Double> probeCount = startedProbes.get(directedLink);
-return probeCount == null ? drop.measureRoutes(directedLink, observation) : drop.withProbeCount(probeCount.get());
-}
+  private VolumeDrop measureRoutes(int directedLink, VolumeDrop drop, Observation observation) {
+    Supplier<Double> probeCount = startedProbes.get(directedLink);
+    return probeCount == null
+        ? drop.measureRoutes(directedLink, observation)
+        : drop.withProbeCount(probeCount.get());
+  }
 
   /**
    * A drop that outlasts the drain or gap that accounted for it begins anew. Core links are probed

@@ -98,17 +98,26 @@ public record VolumeDrop(
 
   /** Returns the drop with its {@link #usualProbeCount}. */
   VolumeDrop measureRoutes(int directedLink, Observation observation) {
-    return isUnmeasured() ? withProbeCount(countUsualProbes(directedLink, onsetMs, observation)) : this;
-}
+    return isUnmeasured()
+        ? withProbeCount(countUsualProbes(directedLink, onsetMs, observation))
+        : this;
+  }
 
-/** Returns the probes that crossed the link before {@code onsetMs}. It reads no link's row. */
-static double countUsualProbes(int directedLink, long onsetMs, Observation observation) {
-RoutingView routing = observation.context().routing();
-long exportMs = observation.getSliceLatencyMs(directedLink >> 1);
-return onsetMs - exportMs < routing.getFromMs() ? 0 : new RouteProbes(observation, directedLink).countCrossings(LongStream.of(routing.getFromMs(), onsetMs - 4 * exportMs, onsetMs - exportMs).map(timeMs -> Math.max(routing.getFromMs(), timeMs))).max().orElseThrow();
-}
+  /** Returns the probes that crossed the link before {@code onsetMs}. It reads no link's row. */
+  static double countUsualProbes(int directedLink, long onsetMs, Observation observation) {
+    RoutingView routing = observation.context().routing();
+    long exportMs = observation.getSliceLatencyMs(directedLink >> 1);
+    return onsetMs - exportMs < routing.getFromMs()
+        ? 0
+        : new RouteProbes(observation, directedLink)
+            .countCrossings(
+                LongStream.of(routing.getFromMs(), onsetMs - 4 * exportMs, onsetMs - exportMs)
+                    .map(timeMs -> Math.max(routing.getFromMs(), timeMs)))
+            .max()
+            .orElseThrow();
+  }
 
-VolumeDrop withProbeCount(double probeCount) {
+  VolumeDrop withProbeCount(double probeCount) {
     return new VolumeDrop(
         onsetMs,
         usualCount,
