@@ -11,6 +11,7 @@ import io.waveline.detector.scoring.GroupKey;
 import io.waveline.detector.scoring.HostProfile;
 import io.waveline.detector.scoring.LogThroughput;
 import io.waveline.detector.scoring.ThroughputDistribution;
+import io.waveline.window.Parallelism;
 import io.waveline.window.verdict.Symptom;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -112,7 +113,8 @@ class PacketSamplingTest {
         new FlowModel(
             sampleFlows(1000, durationMs),
             key -> new ThroughputDistribution(HISTOGRAMS.get(GroupKey.getSizePool(key)), 0),
-            1e-4);
+            1e-4,
+            Parallelism.NONE);
     return Attribution.attributeCause(link.createInput(), FlowSelection.selectAll(model));
   }
 

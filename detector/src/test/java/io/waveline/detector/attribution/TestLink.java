@@ -16,6 +16,7 @@ import io.waveline.detector.scoring.GroupKey;
 import io.waveline.detector.scoring.HostProfile;
 import io.waveline.detector.scoring.LogThroughput;
 import io.waveline.detector.scoring.ThroughputDistribution;
+import io.waveline.window.Parallelism;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +57,7 @@ final class TestLink {
   AttributionInput.Counts counts = new AttributionInput.Counts(100, 100, 100, 100, 12_000, 0.5, 0);
   List<SiblingGroup> siblings = List.of();
   Optional<NearbyQueue> nearbyQueue = Optional.empty();
+  Parallelism parallelism = Parallelism.NONE;
   final QueueDepths queueDepths = new QueueDepths();
 
   private final Random random = new Random(1);
@@ -216,7 +218,8 @@ final class TestLink {
                 .sorted(Comparator.comparingLong(LinkFlow::getExposureMs))
                 .toList(),
             distributions,
-            1e-4));
+            1e-4,
+            parallelism));
   }
 
   private AttributionInput.Direction describeDirection(double utilization, double arrivalRatio) {

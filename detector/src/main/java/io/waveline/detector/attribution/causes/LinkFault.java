@@ -31,9 +31,13 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
   private static final double ONSET_EVIDENCE = 20;
 
   public static LinkFault fitFlows(FlowSelection flows) {
-    Fit path = PathImpairments.fitFlows(flows);
-    Outage outage = Outage.fitFlows(flows);
-    return new LinkFault(flows, Fit.selectBest(Stream.of(path, outage.fit())), path, outage);
+    return flows
+        .getParallelism()
+        .combineResults(
+            () -> PathImpairments.fitFlows(flows),
+            () -> Outage.fitFlows(flows),
+            (path, outage) ->
+                new LinkFault(flows, Fit.selectBest(Stream.of(path, outage.fit())), path, outage));
   }
 
   /**
@@ -111,9 +115,10 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
   double averageOverSlowFlows(ToDoubleFunction<LinkFlow> figure) {
     double sum = 0;
     double totalWeight = Double.MIN_NORMAL;
+    boolean isEvident = isEvident();
     for (int index : flows.indexes()) {
       LinkFlow flow = flows.model().getFlows().get(index);
-      double weight = isEvident() ? fit.logRatios()[index] : flow.crossingProbability();
+      double weight = isEvident ? fit.logRatios()[index] : flow.crossingProbability();
       if (weight > 0) {
         sum += weight * figure.applyAsDouble(flow);
         totalWeight += weight;

@@ -184,13 +184,14 @@ final class PathImpairments {
   }
 
   private static Fit fitUniformImpairment(FlowSelection flows) {
+    List<Fit> starts =
+        flows.getParallelism().mapElements(STARTS, flows::fitMechanism).stream()
+            .sorted(Comparator.comparingDouble(Fit::computeLogPosterior).reversed())
+            .limit(REFINED_START_COUNT)
+            .toList();
     Fit usual =
-        Fit.selectBest(
-            STARTS.stream()
-                .map(flows::fitMechanism)
-                .sorted(Comparator.comparingDouble(Fit::computeLogPosterior).reversed())
-                .limit(REFINED_START_COUNT)
-                .map(start -> flows.refineFit(UNIFORM, start, Parameter.ROUNDS_PER_MEGABYTE)));
+        flows.selectBestFit(
+            starts, start -> flows.refineFit(UNIFORM, start, Parameter.ROUNDS_PER_MEGABYTE));
     boolean mayBeBackoff =
         exceedsQueueTimeouts(usual.impairment())
             || usual.impairment().getValue(DELAY_MS) > MIN_DISTINCT_TIMEOUT_MS;
@@ -202,14 +203,12 @@ final class PathImpairments {
     if (best.impairment().getValue(DELAY_MS) < MIN_NOTABLE_DELAY_MS) {
       return best;
     }
-    Fit queue =
-        Fit.selectBest(
-            Stream.concat(
-                Stream.of(best),
-                Stream.of(Scope.UP, Scope.DOWN)
-                    .map(direction -> refineDirection(flows, UNIFORM, best, direction))
-                    .map(directed -> flows.refineFit(UNIFORM, directed))));
-    return Latency.simplifyFit(flows, queue);
+    Fit directed =
+        flows.selectBestFit(
+            List.of(Scope.UP, Scope.DOWN),
+            direction ->
+                flows.refineFit(UNIFORM, refineDirection(flows, UNIFORM, best, direction)));
+    return Latency.simplifyFit(flows, Fit.selectBest(Stream.of(best, directed)));
   }
 
   /**

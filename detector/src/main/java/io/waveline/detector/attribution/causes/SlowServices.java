@@ -72,15 +72,15 @@ public final class SlowServices implements Cause {
     }
     FlowSelection flows = fault.flows();
     List<Service> services =
-        flows.listFlows().stream()
-            .map(LinkFlow::getService)
-            .distinct()
-            .sorted()
-            .map(
+        flows
+            .getParallelism()
+            .mapElements(
+                flows.listFlows().stream().map(LinkFlow::getService).distinct().sorted().toList(),
                 service -> {
                   FlowSelection own = flows.filterFlows(flow -> flow.getService() == service);
                   return new Service(service >> 1, own, fitService(own));
                 })
+            .stream()
             .sorted(Comparator.comparingDouble(service -> -service.fit.computeLogPosterior()))
             .toList();
     if (services.isEmpty()) {

@@ -5,8 +5,8 @@ import static io.waveline.detector.attribution.model.Parameter.DELAY_MS;
 import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.GroupKey;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The {@link DurationColumns} of a delay in each round trip, and of a ceiling beside it. */
 final class DelayColumns {
@@ -24,8 +24,8 @@ final class DelayColumns {
       float rackFactor,
       float remoteFactor) {}
 
-  private final Map<Ceiling, float[][]> transferColumns = new HashMap<>();
-  private final Map<Double, float[]> dataRoundsByFirstPackets = new HashMap<>();
+  private final Map<Ceiling, float[][]> transferColumns = new ConcurrentHashMap<>();
+  private final Map<Double, float[]> dataRoundsByFirstPackets = new ConcurrentHashMap<>();
   private final DurationColumns columns;
   private final float[] octets;
   private final float[] packets;
@@ -35,16 +35,11 @@ final class DelayColumns {
   /** By flow: the bit 0 is set for a new connection, and the bit 1 for a reused one. */
   private final byte[] connectionClasses;
 
-  private final float[] transfersMs;
-  private final float[] rampsMs;
-
   DelayColumns(DurationColumns columns) {
     this.columns = columns;
     octets = columns.allocateVector();
     packets = columns.allocateVector();
     newMask = columns.allocateVector();
-    transfersMs = columns.allocateVector();
-    rampsMs = columns.allocateVector();
     distanceClasses = new byte[columns.flows.length];
     connectionClasses = new byte[columns.flows.length];
     for (int index = 0; index < columns.flows.length; index++) {
@@ -141,10 +136,8 @@ final class DelayColumns {
   }
 
   private float[][] createTransfers(Ceiling ceiling) {
-    computeTransferTimes(ceiling);
-    if (ceiling.delayMs > 0) {
-      computeRampTimes(ceiling);
-    }
+    float[] transfersMs = computeTransferTimes(ceiling);
+    float[] rampsMs = ceiling.delayMs > 0 ? computeRampTimes(ceiling, transfersMs) : null;
     float[][] column = columns.allocateColumn();
     float[] mediansMs = column[column.length - 1];
     for (int flow = 0; flow < mediansMs.length; flow++) {
@@ -152,9 +145,7 @@ final class DelayColumns {
     }
     for (int point = 0; point < column.length; point++) {
       ceiling.spread.computeShares(
-          ceiling.delayMs > 0
-              ? columns.computeExcessTimes(point, rampsMs)
-              : columns.excessMs[point],
+          rampsMs != null ? columns.computeExcessTimes(point, rampsMs) : columns.excessMs[point],
           mediansMs,
           column[point]);
       for (int flow : columns.packetSampledFlows) {
@@ -170,7 +161,8 @@ final class DelayColumns {
     return column;
   }
 
-  private void computeTransferTimes(Ceiling ceiling) {
+  private float[] computeTransferTimes(Ceiling ceiling) {
+    float[] transfersMs = columns.allocateVector();
     float[] msPerOctetByDistance = {
       ceiling.msPerOctet * ceiling.rackFactor,
       ceiling.msPerOctet * ((1 + ceiling.rackFactor) / 2),
@@ -180,10 +172,12 @@ final class DelayColumns {
     for (int flow = 0; flow < transfersMs.length; flow++) {
       transfersMs[flow] = msPerOctetByDistance[distanceClasses[flow] & 3] * octets[flow];
     }
+    return transfersMs;
   }
 
-  /** Computes the time of the handshake, and of slow start up to the window of the ceiling. */
-  private void computeRampTimes(Ceiling ceiling) {
+  /** Returns the time of the handshake, and of slow start up to the window of the ceiling. */
+  private float[] computeRampTimes(Ceiling ceiling, float[] transfersMs) {
+    float[] rampsMs = columns.allocateVector();
     float delayMs = ceiling.delayMs;
     float handshakeRounds = ceiling.handshakeRounds;
     float lowShare = ceiling.delaySpread.getLowShare();
@@ -196,6 +190,7 @@ final class DelayColumns {
     for (int flow = 0; flow < rampsMs.length; flow++) {
       rampsMs[flow] = (rampsMs[flow] + newMask[flow] * handshakeRounds) * delayMs * lowShare;
     }
+    return rampsMs;
   }
 
   static int countSlowStartRounds(float packetCount) {

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * The distribution function of each flow's duration under each elementary effect. A likelihood
  * needs it at three points only: the bounds of the observed duration, and the start of the slow
  * tail. A column is indexed by point and then by flow. It lacks the last point if all flows were
- * sampled uniformly.
+ * sampled uniformly. Immutable.
  */
 final class DurationColumns {
   static final int LOW = 0;
@@ -61,9 +61,6 @@ final class DurationColumns {
   private final HealthyDuration.Batch batch;
   private final float[] sliceMask;
   private final float[] fastMs;
-  private final float[] sumShares;
-  private final float[] addedShares;
-  private final float[] excessBuffer;
 
   DurationColumns(LinkFlow[] flows, HealthyDuration[] durations) {
     this.flows = flows;
@@ -75,11 +72,8 @@ final class DurationColumns {
     streamFlows = IntStream.of(allFlows).filter(flow -> durations[flow].isStream()).toArray();
     batch = new HealthyDuration.Batch(durations);
     sliceMask = createMask(flow -> flow.hasTrait(LinkFlow.SLICE));
-    sumShares = allocateVector();
     pointsMs = allocateColumn();
     fastMs = allocateVector();
-    addedShares = allocateVector();
-    excessBuffer = allocateVector();
     for (int index = 0; index < flows.length; index++) {
       LinkFlow flow = flows[index];
       float errorMs = flow.resolutionMs() / 2;
@@ -107,17 +101,18 @@ final class DurationColumns {
     float factor = (float) impairment.getValue(FACTOR);
     float[][] column = allocateColumn();
     float[] scaledMs = allocateVector();
+    float[] excessTimesMs = allocateVector();
     for (int point = 0; point < pointCount; point++) {
       float[] durationsMs = pointsMs[point];
       for (int flow = 0; flow < scaledMs.length; flow++) {
         scaledMs[flow] = durationsMs[flow] / factor;
-        excessBuffer[flow] = subtractHealthyTime(flow, scaledMs[flow]);
+        excessTimesMs[flow] = subtractHealthyTime(flow, scaledMs[flow]);
       }
       if (waitMs > 0) {
         Spread spread = impairment.getValue(CONSTANT_WAIT) > 0 ? Spread.NARROW : Spread.WIDE;
         addSumShares(
             scaledMs,
-            excessBuffer,
+            excessTimesMs,
             fillVector(waitMs / factor),
             spread,
             fillVector(1),
@@ -185,6 +180,8 @@ final class DurationColumns {
       int[] weightedFlows,
       float[] shares) {
     float lowShare = spread.getLowShare();
+    float[] sumShares = allocateVector();
+    float[] addedShares = allocateVector();
     for (int flow = 0; flow < sumShares.length; flow++) {
       sumShares[flow] = durationsMs[flow] - addedMs[flow] * lowShare;
     }
@@ -209,13 +206,14 @@ final class DurationColumns {
     Vectors.addProducts(weights, sumShares, shares);
   }
 
-  /** Returns {@link #excessMs} at a point that is {@code offsetsMs} earlier, in a shared buffer. */
+  /** Returns {@link #excessMs} at a point that is {@code offsetsMs} earlier. */
   float[] computeExcessTimes(int point, float[] offsetsMs) {
+    float[] excessTimesMs = allocateVector();
     float[] durationsMs = pointsMs[point];
-    for (int flow = 0; flow < excessBuffer.length; flow++) {
-      excessBuffer[flow] = subtractHealthyTime(flow, durationsMs[flow] - offsetsMs[flow]);
+    for (int flow = 0; flow < excessTimesMs.length; flow++) {
+      excessTimesMs[flow] = subtractHealthyTime(flow, durationsMs[flow] - offsetsMs[flow]);
     }
-    return excessBuffer;
+    return excessTimesMs;
   }
 
   private float subtractHealthyTime(int flow, float durationMs) {

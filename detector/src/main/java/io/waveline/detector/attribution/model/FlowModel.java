@@ -3,12 +3,13 @@ package io.waveline.detector.attribution.model;
 import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.ThroughputDistribution;
+import io.waveline.window.Parallelism;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
@@ -16,36 +17,41 @@ import java.util.stream.IntStream;
 
 /**
  * A link's sampled flows with their healthy durations, and the cached likelihoods of selections of
- * them. One thread at a time.
+ * them. Thread-safe.
  */
 public final class FlowModel {
   private final List<LinkFlow> flows;
   private final LongFunction<ThroughputDistribution> distributions;
   private final HealthyDuration[] durations;
   private final float unansweredRate;
-  private final Map<IntList, FlowOutcomes> outcomesByIndexes = new HashMap<>();
-  private final Map<FlowSelection, ImpairmentLikelihood> likelihoods = new HashMap<>();
+  private final Parallelism parallelism;
+  private final Map<IntList, FlowOutcomes> outcomesByIndexes = new ConcurrentHashMap<>();
+  private final Map<FlowSelection, ImpairmentLikelihood> likelihoods = new ConcurrentHashMap<>();
 
   /**
    * @param flows in order of {@link LinkFlow#getExposureMs}
    * @param distributions the healthy distribution of each peer group
    * @param unansweredRate the share of a healthy link's flows that are unanswered
+   * @param parallelism runs the independent fits of these flows
    */
   public FlowModel(
       List<LinkFlow> flows,
       LongFunction<ThroughputDistribution> distributions,
-      double unansweredRate) {
-    this(flows, distributions, unansweredRate, _ -> 1);
+      double unansweredRate,
+      Parallelism parallelism) {
+    this(flows, distributions, unansweredRate, parallelism, _ -> 1);
   }
 
   private FlowModel(
       List<LinkFlow> flows,
       LongFunction<ThroughputDistribution> distributions,
       double unansweredRate,
+      Parallelism parallelism,
       ToDoubleFunction<LinkFlow> factors) {
     this.flows = List.copyOf(flows);
     this.distributions = distributions;
     this.unansweredRate = (float) unansweredRate;
+    this.parallelism = parallelism;
     durations =
         flows.stream().map(flow -> createDuration(flow, factors)).toArray(HealthyDuration[]::new);
   }
@@ -74,7 +80,7 @@ public final class FlowModel {
               ? flow.withScore(correction, flow.traits() | LinkFlow.OUTLIER)
               : normal);
     }
-    return new FlowModel(rescored, distributions, unansweredRate, factors);
+    return new FlowModel(rescored, distributions, unansweredRate, parallelism, factors);
   }
 
   private boolean isInTail(LinkFlow flow, ToDoubleFunction<LinkFlow> factors) {
@@ -122,6 +128,10 @@ public final class FlowModel {
 
   public List<LinkFlow> getFlows() {
     return flows;
+  }
+
+  Parallelism getParallelism() {
+    return parallelism;
   }
 
   ImpairmentLikelihood getLikelihood(FlowSelection selection) {

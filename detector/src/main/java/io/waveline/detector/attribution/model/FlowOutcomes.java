@@ -49,12 +49,6 @@ final class FlowOutcomes {
   private final float[] arbitraryProbabilities;
   private final float[] unrelatedProbabilities;
 
-  /** Buffers for the probabilities of the outcomes, and of not being in the slow tail. */
-  private final float[] probabilities;
-
-  private final float[] headShares;
-  private final float[] blockedMask;
-
   FlowOutcomes(DurationColumns columns, float unansweredRate) {
     this.columns = columns;
     this.unansweredRate = unansweredRate;
@@ -67,24 +61,33 @@ final class FlowOutcomes {
     healthyProbabilities = createProbabilities(columns.healthy, unansweredRate);
     arbitraryProbabilities = createProbabilities(columns.arbitrary, ARBITRARY_UNANSWERED_SHARE);
     unrelatedProbabilities = createProbabilities(columns.arbitrary, 0.25f);
-    probabilities = healthyProbabilities.clone();
-    headShares = hasTail ? columns.healthy[TAIL].clone() : columns.allocateVector();
-    blockedMask = columns.allocateVector();
-    conditionOnSampling();
+    float[] probabilities = healthyProbabilities.clone();
+    conditionOnSampling(probabilities, columns.healthy[columns.pointCount - 1]);
     healthyInverses = columns.createVector(flow -> 1 / probabilities[flow]);
+  }
+
+  FitBuffers createBuffers() {
+    return new FitBuffers(columns);
   }
 
   /**
    * Returns the ratios of flows that meet {@code impairment} with the probabilities {@code
-   * exposures}. The next call overwrites them.
+   * exposures}, in an array of {@code buffers}.
    */
-  float[] computeRatios(Impairment impairment, float[] exposures) {
-    float[][] impaired = durations.computeDurations(impairment);
+  float[] computeRatios(Impairment impairment, float[] exposures, FitBuffers buffers) {
+    float[] probabilities = buffers.probabilities;
+    float[] headShares = buffers.headShares;
+    float[][] impaired = durations.computeDurations(impairment, buffers);
     float[] impairedHeadShares = headShares;
     if (impairment.getIndex(Parameter.BLOCKING) > 0) {
-      computeBlockedOutcomes(impaired, 1 - (float) impairment.getValue(Parameter.RESUMED_SHARE));
+      computeBlockedOutcomes(
+          impaired,
+          1 - (float) impairment.getValue(Parameter.RESUMED_SHARE),
+          probabilities,
+          headShares);
     } else {
-      computeSlowedOutcomes(impaired, (float) impairment.getValue(Parameter.TIMEOUT_RATE));
+      computeSlowedOutcomes(
+          impaired, (float) impairment.getValue(Parameter.TIMEOUT_RATE), probabilities);
       impairedHeadShares = impaired[impaired.length - 1];
     }
     mixOutcomes(
@@ -103,12 +106,12 @@ final class FlowOutcomes {
           columns.healthy[TAIL],
           headShares);
     }
-    conditionOnSampling();
-    divideByHealthy(findReachedFlows(impairment));
+    conditionOnSampling(probabilities, headShares);
+    divideByHealthy(findReachedFlows(impairment, buffers.blockedMask), probabilities);
     return probabilities;
   }
 
-  private void divideByHealthy(float[] reachedMask) {
+  private void divideByHealthy(float[] reachedMask, float[] probabilities) {
     for (int flow = 0; flow < probabilities.length; flow++) {
       probabilities[flow] =
           selectValue(reachedMask[flow], healthyInverses[flow] * probabilities[flow], 1);
@@ -116,7 +119,7 @@ final class FlowOutcomes {
   }
 
   /** A delay or a drop acts on packets, ACKs included; other effects act on a flow's data. */
-  private float[] findReachedFlows(Impairment impairment) {
+  private float[] findReachedFlows(Impairment impairment, float[] blockedMask) {
     ImpairedDurations.Reach reach = durations.getReach(impairment.scope());
     int blocking = impairment.getIndex(Parameter.BLOCKING);
     if (blocking == 1) {
@@ -130,7 +133,8 @@ final class FlowOutcomes {
         : reach.data();
   }
 
-  private void computeBlockedOutcomes(float[][] impaired, float unansweredShare) {
+  private void computeBlockedOutcomes(
+      float[][] impaired, float unansweredShare, float[] probabilities, float[] headShares) {
     float[] handshakeMask = durations.handshakeMask;
     for (int flow = 0; flow < probabilities.length; flow++) {
       probabilities[flow] = handshakeMask[flow] * unansweredShare;
@@ -144,7 +148,7 @@ final class FlowOutcomes {
     convertUnansweredShares(impaired, probabilities);
   }
 
-  private void computeSlowedOutcomes(float[][] impaired, float timeoutRate) {
+  private void computeSlowedOutcomes(float[][] impaired, float timeoutRate, float[] probabilities) {
     float unansweredShare =
         unansweredRate + UNANSWERED_PER_SQUARED_TIMEOUT_RATE * timeoutRate * timeoutRate;
     float[] low = impaired[LOW];
@@ -193,7 +197,7 @@ final class FlowOutcomes {
   }
 
   /** Adds unrelated causes to the outcomes' probabilities, and conditions them on being sampled. */
-  private void conditionOnSampling() {
+  private void conditionOnSampling(float[] probabilities, float[] headShares) {
     for (int flow = 0; flow < probabilities.length; flow++) {
       float unrelated = unrelatedShares[flow];
       probabilities[flow] =

@@ -5,6 +5,7 @@ import io.waveline.detector.scoring.GroupKey;
 import io.waveline.detector.scoring.LogThroughput;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.scoring.ThroughputDistribution;
+import java.util.Arrays;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -113,14 +114,13 @@ public final class HealthyDuration {
     }
     float peerMs = durationMs / factor;
     float resolvedMs = Math.max(peerMs, resolutionMs / 2);
-    return getShareAbove(octetsPerSecondMs / (resolvedMs + resolutionMs), peerMs / resolvedMs);
+    int value = LogThroughput.encode(octetsPerSecondMs / (resolvedMs + resolutionMs)) + correction;
+    return narrowSlowedShare(
+        (1 - distribution.getShareBelow(value)) * (peerMs / resolvedMs), factor);
   }
 
-  /** {@code resolvedShare} is below 1 for a duration of less than half a tick. */
-  private float getShareAbove(float octetsPerSecond, float resolvedShare) {
-    int value = LogThroughput.encode(octetsPerSecond) + correction;
-    float share = (1 - distribution.getShareBelow(value)) * resolvedShare;
-    // Rounded times make some peers seem to take no time, whose absence would pass for a delay.
+  /** Rounded times make some peers seem to take no time, whose absence would pass for a delay. */
+  private static float narrowSlowedShare(float share, float factor) {
     return (factor > 1 && share < 0.5f)
         ? share / factor + (1 - 1 / factor) * narrowShare(share)
         : share;
@@ -137,40 +137,63 @@ public final class HealthyDuration {
     return factor * Math.max(octetsPerSecondMs / throughput - resolutionMs, resolutionMs / 4);
   }
 
-  /** Evaluates {@link #getShareWithin} for many flows, with its divisions in vectorized loops. */
+  /** Evaluates {@link #getShareWithin} for many flows. Only the table look-up is not vectorized. */
   static final class Batch {
-    private final HealthyDuration[] durations;
+    private final ThroughputDistribution[] distributions;
     private final float[] factors;
     private final float[] resolutionsMs;
     private final float[] octetsPerSecondMs;
-    private final float[] resolvedShares;
+    private final int[] corrections;
+    private final boolean hasFactors;
 
     Batch(HealthyDuration[] durations) {
-      this.durations = durations;
+      distributions = new ThroughputDistribution[durations.length];
       factors = new float[durations.length];
       resolutionsMs = new float[durations.length];
       octetsPerSecondMs = new float[durations.length];
-      resolvedShares = new float[durations.length];
+      corrections = new int[durations.length];
       for (int flow = 0; flow < durations.length; flow++) {
+        distributions[flow] = durations[flow].distribution;
         factors[flow] = durations[flow].factor;
         resolutionsMs[flow] = durations[flow].resolutionMs;
         octetsPerSecondMs[flow] = durations[flow].octetsPerSecondMs;
+        corrections[flow] = durations[flow].correction;
       }
+      hasFactors = Arrays.stream(durations).anyMatch(duration -> duration.factor != 1);
     }
 
     /** Replaces durations with their shares. Only the elements of {@code flows} are valid then. */
     void convertToShares(float[] values, int[] flows) {
-      for (int flow = 0; flow < values.length; flow++) {
-        resolvedShares[flow] = Math.max(0, values[flow]) / factors[flow];
+      for (int flow = 0; hasFactors && flow < values.length; flow++) {
+        values[flow] /= factors[flow];
       }
+      float[] resolvedShares = new float[values.length];
+      convertToThroughputs(values, resolvedShares);
+      convertToSharesBelow(values, flows);
       for (int flow = 0; flow < values.length; flow++) {
-        float peerMs = resolvedShares[flow];
+        values[flow] = (1 - values[flow]) * resolvedShares[flow];
+      }
+      if (hasFactors) {
+        for (int flow : flows) {
+          values[flow] = narrowSlowedShare(values[flow], factors[flow]);
+        }
+      }
+    }
+
+    private void convertToThroughputs(float[] values, float[] resolvedShares) {
+      for (int flow = 0; flow < values.length; flow++) {
+        float peerMs = Math.max(0, values[flow]);
         float resolvedMs = Math.max(peerMs, resolutionsMs[flow] / 2);
         values[flow] = octetsPerSecondMs[flow] / (resolvedMs + resolutionsMs[flow]);
         resolvedShares[flow] = peerMs / resolvedMs;
       }
+    }
+
+    private void convertToSharesBelow(float[] values, int[] flows) {
       for (int flow : flows) {
-        values[flow] = durations[flow].getShareAbove(values[flow], resolvedShares[flow]);
+        values[flow] =
+            distributions[flow].getShareBelow(
+                LogThroughput.encode(values[flow]) + corrections[flow]);
       }
     }
   }

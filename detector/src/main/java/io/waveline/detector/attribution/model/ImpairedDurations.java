@@ -3,9 +3,8 @@ package io.waveline.detector.attribution.model;
 import static io.waveline.detector.attribution.model.Vectors.selectValue;
 
 import io.waveline.detector.attribution.sample.LinkFlow;
-import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
 /** Combines the columns of an impairment's effects: a flow lasts as long as the slowest of them. */
@@ -55,19 +54,10 @@ final class ImpairedDurations {
   private final DurationColumns columns;
   private final DelayColumns delays;
   private final TimeoutColumns timeouts;
-  private final Map<Impairment, float[][]> slowedColumns = new HashMap<>();
-  private final Map<Scope, Reach> reachesByScope = new EnumMap<>(Scope.class);
-  private final Map<Double, float[]> timeoutWeightsByGrowth = new HashMap<>();
+  private final Map<Impairment, float[][]> slowedColumns = new ConcurrentHashMap<>();
+  private final Map<Scope, Reach> reachesByScope = new ConcurrentHashMap<>();
+  private final Map<Double, float[]> timeoutWeightsByGrowth = new ConcurrentHashMap<>();
   private final float[] ones;
-  private final float[][] result;
-
-  /** The timeout parameters to which the next two fields belong. Most search steps keep them. */
-  private Impairment timeoutImpairment = Impairment.NONE;
-
-  private final float[] timeoutShares;
-  private final float[][] repeatedTimedOut;
-  private final float[] waitsMs;
-  private final float[] repeatedMask;
 
   ImpairedDurations(DurationColumns columns) {
     this.columns = columns;
@@ -76,11 +66,6 @@ final class ImpairedDurations {
     slowedColumns.put(Impairment.NONE, columns.healthy);
     handshakeMask = columns.createMask(LinkFlow::mayContainHandshake);
     ones = columns.fillVector(1);
-    result = columns.allocateColumn();
-    timeoutShares = columns.allocateVector();
-    repeatedTimedOut = columns.allocateColumn();
-    waitsMs = columns.allocateVector();
-    repeatedMask = columns.allocateVector();
   }
 
   Reach getReach(Scope scope) {
@@ -95,21 +80,21 @@ final class ImpairedDurations {
   }
 
   /**
-   * Returns the durations of the flows that {@code impairment} hits. The next call overwrites them.
+   * Returns the durations of the flows that {@code impairment} hits, possibly in {@code buffers}.
    */
-  float[][] computeDurations(Impairment impairment) {
+  float[][] computeDurations(Impairment impairment, FitBuffers buffers) {
     float[][] column =
         slowedColumns.computeIfAbsent(SLOWED_PROJECTION.apply(impairment), this::createSlowed);
     if (impairment.getIndex(Parameter.BLOCKING) > 0) {
       return column;
     }
     if (impairment.hasTimeoutCeiling() || impairment.getCeilingMsPerMegabyte() > 0) {
-      applyCeiling(impairment, column);
-      column = result;
+      applyCeiling(impairment, column, buffers.durations);
+      column = buffers.durations;
     }
     if (impairment.getIndex(Parameter.TIMEOUT_RATE) > 0) {
-      applyTimeouts(impairment, column);
-      column = result;
+      applyTimeouts(impairment, column, buffers);
+      column = buffers.durations;
     }
     return column;
   }
@@ -124,7 +109,7 @@ final class ImpairedDurations {
   }
 
   /** A flow whose data is outside the scope has only the ceiling of its window. */
-  private void applyCeiling(Impairment impairment, float[][] column) {
+  private void applyCeiling(Impairment impairment, float[][] column, float[][] result) {
     double windowMs = impairment.getWindowMsPerMegabyte();
     float[][] transfers =
         impairment.hasTimeoutCeiling()
@@ -154,23 +139,27 @@ final class ImpairedDurations {
     }
   }
 
-  private void applyTimeouts(Impairment impairment, float[][] column) {
+  private void applyTimeouts(Impairment impairment, float[][] column, FitBuffers buffers) {
+    float[][] result = buffers.durations;
+    float[] timeoutShares = buffers.timeoutShares;
     float timeoutMs = (float) impairment.getValue(Parameter.TIMEOUT_MS);
     boolean isRepeated = impairment.getIndex(Parameter.SINGLE_TIMEOUT) == 0;
     float backoffShare = TimeoutColumns.computeBackoffShare(impairment);
     Impairment projected = TIMEOUT_PROJECTION.apply(impairment).withScope(impairment.scope());
-    if (!projected.equals(timeoutImpairment)) {
-      timeoutImpairment = projected;
+    if (!projected.equals(buffers.timeoutImpairment)) {
+      buffers.timeoutImpairment = projected;
       computeTimeoutCounts(impairment, timeoutShares);
-      convertTimeoutCounts(timeoutMs);
+      convertTimeoutCounts(timeoutMs, timeoutShares, buffers.waitsMs);
       if (isRepeated) {
         // The count of further timeouts already includes those of a frequent backoff.
         computeRepeatedTimeouts(
-            timeouts.getTimedOut(timeoutMs, TimeoutColumns.MIN_BACKOFF_SHARE), backoffShare);
+            timeouts.getTimedOut(timeoutMs, TimeoutColumns.MIN_BACKOFF_SHARE),
+            backoffShare,
+            buffers);
       }
     }
     float[][] timedOut =
-        isRepeated ? repeatedTimedOut : timeouts.getTimedOut(timeoutMs, backoffShare);
+        isRepeated ? buffers.repeatedTimedOut : timeouts.getTimedOut(timeoutMs, backoffShare);
     float[][] handshakeTimedOut = timeouts.getHandshakeTimedOut(backoffShare);
     float handshakeRate = HANDSHAKE_SHARE * (float) impairment.getValue(Parameter.TIMEOUT_RATE);
     for (int point = 0; point < result.length; point++) {
@@ -211,7 +200,7 @@ final class ImpairedDurations {
   }
 
   /** Turns mean counts into probabilities and waits. The count is taken to be geometric. */
-  private void convertTimeoutCounts(float timeoutMs) {
+  private void convertTimeoutCounts(float timeoutMs, float[] timeoutShares, float[] waitsMs) {
     for (int flow = 0; flow < timeoutShares.length; flow++) {
       float count = (1 - HANDSHAKE_SHARE * handshakeMask[flow]) * timeoutShares[flow];
       timeoutShares[flow] = count / (1 + count);
@@ -219,12 +208,14 @@ final class ImpairedDurations {
     }
   }
 
-  private void computeRepeatedTimeouts(float[][] timedOut, float backoffShare) {
+  private void computeRepeatedTimeouts(float[][] timedOut, float backoffShare, FitBuffers buffers) {
+    float[] timeoutShares = buffers.timeoutShares;
+    float[] repeatedMask = buffers.repeatedMask;
     Vectors.markAbove(timeoutShares, MAX_SINGLE_TIMEOUT_SHARE, repeatedMask);
     for (int point = 0; point < timedOut.length; point++) {
       float[] single = timedOut[point];
-      float[] shares = repeatedTimedOut[point];
-      timeouts.computeSharesAfterWait(point, waitsMs, backoffShare, shares);
+      float[] shares = buffers.repeatedTimedOut[point];
+      timeouts.computeSharesAfterWait(point, buffers.waitsMs, backoffShare, shares);
       for (int flow = 0; flow < shares.length; flow++) {
         shares[flow] =
             single[flow] + repeatedMask[flow] * timeoutShares[flow] * (shares[flow] - single[flow]);

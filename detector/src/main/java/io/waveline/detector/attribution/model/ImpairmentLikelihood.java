@@ -2,19 +2,19 @@ package io.waveline.detector.attribution.model;
 
 import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.detector.scoring.FastLog;
-import it.unimi.dsi.fastutil.doubles.Double2ObjectArrayMap;
-import it.unimi.dsi.fastutil.doubles.Double2ObjectMap;
-import it.unimi.dsi.fastutil.objects.Object2DoubleMap;
-import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The likelihood of a {@link FlowSelection} under any impairment, against a healthy link. An
  * impairment is active or not at any time. That is a hidden Markov chain, which the forward
  * algorithm sums out, so flows before an onset or after the end refute nothing.
+ *
+ * <p>Thread-safe. Each cached value is a function of its key alone, so no result depends on the
+ * order of concurrent searches.
  */
 final class ImpairmentLikelihood {
   /** A ratio is within a factor of 1e8 of 1, so this many of them cannot overflow. */
@@ -26,17 +26,18 @@ final class ImpairmentLikelihood {
   private final FlowOutcomes outcomes;
   private final int[] indexes;
   private final float[] exposures;
-  private final float[] timesSeconds;
-  private final Double2ObjectMap<double[]> switchSharesByRate = new Double2ObjectArrayMap<>();
-  private final Map<Impairment, Double> logRatiosByImpairment = new HashMap<>();
-  private final Object2DoubleMap<Impairment> estimatesByImpairment =
-      new Object2DoubleOpenHashMap<>(256);
+
+  /** By index of {@link Parameter#SWITCHES_PER_SECOND}. */
+  private final double[][] switchSharesByRate;
+
+  private final Map<Impairment, Double> logRatiosByImpairment = new ConcurrentHashMap<>();
+  private final Map<Impairment, Double> estimatesByImpairment = new ConcurrentHashMap<>(256);
 
   ImpairmentLikelihood(FlowSelection selection, FlowOutcomes outcomes) {
     this.outcomes = outcomes;
     indexes = selection.indexes();
     exposures = new float[indexes.length];
-    timesSeconds = new float[indexes.length];
+    float[] timesSeconds = new float[indexes.length];
     List<LinkFlow> flows = selection.model().getFlows();
     for (int position = 0; position < indexes.length; position++) {
       exposures[position] = selection.exposures()[indexes[position]];
@@ -44,26 +45,37 @@ final class ImpairmentLikelihood {
           1e-3f
               * (float) (flows.get(indexes[position]).getExposureMs() - flows.getFirst().startMs());
     }
+    switchSharesByRate =
+        Arrays.stream(Parameter.SWITCHES_PER_SECOND.findIndexes(0, Double.MAX_VALUE))
+            .mapToObj(
+                index ->
+                    computeSwitchShares(
+                        Parameter.SWITCHES_PER_SECOND.getValue(index), timesSeconds))
+            .toArray(double[][]::new);
+  }
+
+  FitBuffers createBuffers() {
+    return outcomes.createBuffers();
   }
 
   /**
    * Returns {@link #computeLogRatio} to within {@link #getEstimateError}, in a third of the time.
    */
-  double estimateLogRatio(Impairment impairment) {
+  double estimateLogRatio(Impairment impairment, FitBuffers buffers) {
     Impairment key = impairment.clearUnusedParameters();
-    double estimate = estimatesByImpairment.getOrDefault(key, Double.NaN);
-    if (Double.isNaN(estimate)) {
+    Double estimate = estimatesByImpairment.get(key);
+    if (estimate == null) {
       estimate =
           multiplyFromBothEnds(
-              outcomes.computeRatios(impairment, exposures), getSwitchShares(impairment));
+              outcomes.computeRatios(key, exposures, buffers), getSwitchShares(key));
       estimatesByImpairment.put(key, estimate);
     }
     return estimate;
   }
 
-  double getLogRatio(Impairment impairment) {
+  double getLogRatio(Impairment impairment, FitBuffers buffers) {
     return logRatiosByImpairment.computeIfAbsent(
-        impairment.clearUnusedParameters(), _ -> computeLogRatio(impairment, null));
+        impairment.clearUnusedParameters(), key -> computeLogRatio(key, null, buffers));
   }
 
   double getEstimateError() {
@@ -75,15 +87,17 @@ final class ImpairmentLikelihood {
    *
    * @param logRatios receives the term of each flow, at its index in the model, unless it is null
    */
-  double computeLogRatio(Impairment impairment, double @Nullable [] logRatios) {
+  double computeLogRatio(Impairment impairment, double @Nullable [] logRatios, FitBuffers buffers) {
     return runForwardAlgorithm(
-        outcomes.computeRatios(impairment, exposures), getSwitchShares(impairment), logRatios);
+        outcomes.computeRatios(impairment, exposures, buffers),
+        getSwitchShares(impairment),
+        logRatios);
   }
 
   /** Returns the log-likelihood ratio of {@code impairment} if it is active throughout. */
   double computeSteadyLogRatio(Impairment impairment) {
     double sum = 0;
-    for (float ratio : outcomes.computeRatios(impairment, exposures)) {
+    for (float ratio : outcomes.computeRatios(impairment, exposures, createBuffers())) {
       sum += FastLog.log(ratio);
     }
     return sum;
@@ -153,12 +167,11 @@ final class ImpairmentLikelihood {
   }
 
   private double[] getSwitchShares(Impairment impairment) {
-    return switchSharesByRate.computeIfAbsent(
-        impairment.getValue(Parameter.SWITCHES_PER_SECOND), this::computeSwitchShares);
+    return switchSharesByRate[impairment.getIndex(Parameter.SWITCHES_PER_SECOND)];
   }
 
   /** Returns the probability that the impairment starts or stops before each flow. */
-  private double[] computeSwitchShares(double switchRate) {
+  private static double[] computeSwitchShares(double switchRate, float[] timesSeconds) {
     double[] shares = new double[timesSeconds.length];
     for (int position = 1; position < shares.length; position++) {
       shares[position] =

@@ -25,6 +25,7 @@ final class ImpairmentSearch {
   private final Mechanism mechanism;
   private final FlowSelection selection;
   private final ImpairmentLikelihood likelihood;
+  private final FitBuffers buffers;
   private Impairment best = Impairment.NONE;
   private double bestLogPosterior = Double.NEGATIVE_INFINITY;
 
@@ -32,6 +33,7 @@ final class ImpairmentSearch {
     this.mechanism = mechanism;
     this.selection = selection;
     likelihood = selection.model().getLikelihood(selection);
+    buffers = likelihood.createBuffers();
   }
 
   Impairment findImpairment() {
@@ -157,12 +159,12 @@ final class ImpairmentSearch {
     if (logPrior == Double.NEGATIVE_INFINITY) {
       return false;
     }
-    double logPosterior = logPrior + likelihood.estimateLogRatio(impairment);
+    double logPosterior = logPrior + likelihood.estimateLogRatio(impairment, buffers);
     boolean isBetter =
         Math.abs(logPosterior - bestLogPosterior) > 2 * likelihood.getEstimateError()
             ? logPosterior > bestLogPosterior
-            : logPrior + likelihood.getLogRatio(impairment)
-                > mechanism.computeLogPrior(best) + likelihood.getLogRatio(best);
+            : logPrior + likelihood.getLogRatio(impairment, buffers)
+                > mechanism.computeLogPrior(best) + likelihood.getLogRatio(best, buffers);
     if (isBetter) {
       best = impairment;
       bestLogPosterior = logPosterior;

@@ -5,8 +5,8 @@ import static io.waveline.detector.attribution.model.Parameter.WAIT_MS;
 
 import io.waveline.detector.attribution.sample.LinkFlow;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
 /** The {@link DurationColumns} of retransmission timeouts, after a loss or an outage. */
@@ -31,10 +31,10 @@ final class TimeoutColumns {
   private record Timeout(float durationMs, float backoffShare) {}
 
   private final DurationColumns columns;
-  private final Map<Timeout, float[][]> timedOutColumns = new HashMap<>();
-  private final Map<Float, float[][]> retriedColumns = new HashMap<>();
-  private final Map<Float, float[][]> waitColumns = new HashMap<>();
-  private final Map<Impairment, float[][]> seriesColumns = new HashMap<>();
+  private final Map<Timeout, float[][]> timedOutColumns = new ConcurrentHashMap<>();
+  private final Map<Float, float[][]> retriedColumns = new ConcurrentHashMap<>();
+  private final Map<Float, float[][]> waitColumns = new ConcurrentHashMap<>();
+  private final Map<Impairment, float[][]> seriesColumns = new ConcurrentHashMap<>();
 
   TimeoutColumns(DurationColumns columns) {
     this.columns = columns;

@@ -8,6 +8,7 @@ import io.waveline.detector.scoring.GroupKey;
 import io.waveline.detector.scoring.HostProfile;
 import io.waveline.detector.scoring.LogThroughput;
 import io.waveline.detector.scoring.ThroughputDistribution;
+import io.waveline.window.Parallelism;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,14 +29,16 @@ class ImpairmentLikelihoodTest {
   @ValueSource(ints = {0, 1, 2, 31, 32, 33, 1000})
   void estimateIsWithinItsStatedError(int flowCount) {
     ImpairmentLikelihood likelihood = createLikelihood(drawFlows(flowCount));
+    FitBuffers buffers = likelihood.createBuffers();
 
     for (int index = 0; index < IMPAIRMENT_COUNT; index++) {
       Impairment impairment = drawImpairment();
-      assertThat(likelihood.estimateLogRatio(impairment))
+      assertThat(likelihood.estimateLogRatio(impairment, buffers))
           .as(impairment.toString())
           .isFinite()
           .isCloseTo(
-              likelihood.computeLogRatio(impairment, null), within(likelihood.getEstimateError()));
+              likelihood.computeLogRatio(impairment, null, buffers),
+              within(likelihood.getEstimateError()));
     }
   }
 
@@ -43,6 +46,7 @@ class ImpairmentLikelihoodTest {
   void resultDependsNeitherOnEarlierImpairmentsNorOnUnusedParameters() {
     List<LinkFlow> flows = drawFlows(100);
     ImpairmentLikelihood reused = createLikelihood(flows);
+    FitBuffers buffers = reused.createBuffers();
     Impairment impairment = drawImpairment();
 
     for (int index = 0; index < 5 * IMPAIRMENT_COUNT; index++) {
@@ -52,9 +56,10 @@ class ImpairmentLikelihoodTest {
           index % 7 == 0
               ? impairment.withScope(other.scope())
               : impairment.withIndex(changed, other.getIndex(changed));
-      assertThat(reused.getLogRatio(impairment))
+      ImpairmentLikelihood fresh = createLikelihood(flows);
+      assertThat(reused.getLogRatio(impairment, buffers))
           .as(impairment.toString())
-          .isEqualTo(createLikelihood(flows).computeLogRatio(impairment, null));
+          .isEqualTo(fresh.computeLogRatio(impairment, null, fresh.createBuffers()));
     }
   }
 
@@ -124,7 +129,7 @@ class ImpairmentLikelihoodTest {
   }
 
   private ImpairmentLikelihood createLikelihood(List<LinkFlow> flows) {
-    FlowModel model = new FlowModel(flows, _ -> distribution, 1e-4);
+    FlowModel model = new FlowModel(flows, _ -> distribution, 1e-4, Parallelism.NONE);
     return model.getLikelihood(FlowSelection.selectAll(model));
   }
 
