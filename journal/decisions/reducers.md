@@ -89,3 +89,11 @@ After the first run, the two merges through the tree took 0.3 to 0.6 s for a few
   a future window would avoid both.
 - In a backlog, the preparation (0.25 to 0.45 s) and the count round follow the previous conclusion. The owners' query needs the sFlow histories from the prepare round, so it is not sent ahead.
 - Every new attempt loads all partitions again, also on reducers that keep theirs.
+
+## The simulation
+
+Seeds 1 to 300 passed at b53ac32a, 301 to 360 just before 9bb96af0, and 119 of the seeds 401 to 520 at 876a9c43. So did 8 seeds with 60 analyzers, and 60 with failing reducers among four other kinds of fault.
+
+Seed 407 fails, because windows are skipped under the light load. `SLOW_CPU` delays every task of the compute pool by up to 3 s, and there it hits all three analyzers. A step is now about 14 such tasks in a row instead of about 9,
+so a window takes 20 s, and the cluster skips as it should in an overload. With `--nodes 3 --faults SLOW_CPU`, 1 of 100 seeds fails in this way, against none at 367c65ff. Joining the reducer's three first tasks would only lower that rate.
+The invariant is unchanged. To pass, it would have to allow a skip while a majority of the analyzers is slow.
