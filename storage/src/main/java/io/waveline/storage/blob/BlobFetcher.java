@@ -17,16 +17,19 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
  * Reads a blob locally, or else asks one peer after another and stores what it gets. A majority has
  * each committed blob, so a few peers usually suffice. A peer with only a fragment sends that, and
- * then as many peers are asked at once as fragments are missing.
+ * then as many peers are asked at once as fragments are missing. They send only fragments, so those
+ * that also have the whole blob are asked again if the fragments do not suffice.
  */
 final class BlobFetcher {
   static final int FETCH = 2;
@@ -105,16 +108,19 @@ final class BlobFetcher {
 
   void handleRequest(PeerMessage request, BinaryReader reader) {
     ContentHash hash = ContentHash.readFrom(reader);
+    // A node that collects fragments asks several peers at once.
+    boolean prefersFragment = reader.getRemaining() > 0 && reader.readBoolean();
+    boolean sendsFragment = prefersFragment && isDispersed.test(hash);
+    boolean omitsWholeBlob = sendsFragment && localBlobs.hasFile(hash);
     Consumer<List<byte[]>> sendFragments =
         fragments ->
             request.respond(
                 new BinaryWriter()
                     .writeBoolean(false)
                     .writeList(fragments, (fragment, writer) -> writer.writeBytes(fragment))
+                    .writeBoolean(omitsWholeBlob)
                     .toByteArray());
-    // A node that collects fragments asks several peers at once.
-    boolean prefersFragment = reader.getRemaining() > 0 && reader.readBoolean();
-    if (prefersFragment && isDispersed.test(hash)) {
+    if (sendsFragment) {
       localFragments.read(hash, sendFragments);
       return;
     }
@@ -158,6 +164,10 @@ final class BlobFetcher {
     private final List<Consumer<Result>> callbacks = new ArrayList<>();
     private final Map<ErasureCode, FragmentSet> fragmentsByCode = new HashMap<>();
     private List<Integer> remainingPeerIds = List.of();
+
+    /** The peers that sent a fragment instead of their copy of the whole blob. */
+    private final Set<Integer> wholeBlobHolderIds = new HashSet<>();
+
     private EventLoop.Timer nextPeerTimer = () -> {};
     private int openRequestCount;
     private int requestCount;
@@ -177,16 +187,17 @@ final class BlobFetcher {
       }
       if (!remainingPeerIds.isEmpty()
           && (requestCount++ < MAX_PEER_COUNT || !fragmentsByCode.isEmpty())) {
+        int peerId = remainingPeerIds.removeFirst();
         BinaryWriter request = new BinaryWriter().writeByte(FETCH);
         hash.writeTo(request);
-        request.writeBoolean(!fragmentsByCode.isEmpty());
+        request.writeBoolean(!fragmentsByCode.isEmpty() && !wholeBlobHolderIds.contains(peerId));
         openRequestCount++;
         nextPeerTimer =
             loop.schedule(
                 (fragmentsByCode.isEmpty() ? openRequestCount : 1) * NEXT_PEER_DELAY_MS,
                 this::askNextPeer);
         messenger.sendRequest(
-            remainingPeerIds.removeFirst(),
+            peerId,
             Channel.BLOB,
             RESPONSE_TIMEOUT_MS,
             this::handleResponse,
@@ -198,15 +209,23 @@ final class BlobFetcher {
     }
 
     private void handleResponse(PeerMessage response) {
-      answeredCount++;
       openRequestCount--;
       BinaryReader reader = response.createReader();
       if (reader.readBoolean()) {
+        answeredCount++;
         acceptContent(
             Arrays.copyOfRange(response.frame(), reader.getPosition(), response.frame().length));
-      } else {
-        addFragments(reader.readList(BinaryReader::readBytes));
+        return;
       }
+
+      List<byte[]> fragments = reader.readList(BinaryReader::readBytes);
+      if (reader.getRemaining() > 0 && reader.readBoolean()) {
+        wholeBlobHolderIds.add(response.senderId());
+        remainingPeerIds.add(response.senderId());
+      } else {
+        answeredCount++;
+      }
+      addFragments(fragments);
     }
 
     private void handleMiss() {

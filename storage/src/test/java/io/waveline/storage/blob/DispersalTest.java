@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DispersalTest {
   @ParameterizedTest
@@ -70,6 +71,33 @@ class DispersalTest {
     IntStream.range(nodeCount / 2, nodeCount).forEach(cluster::startNode);
     cluster.simulation.runFor(10_000);
     cluster.getBlobs(nodeCount - 1).fetch(ContentHash.of(blob), results::add, results::add);
+    cluster.waitUntil(() -> !results.isEmpty());
+
+    assertThat(results.getFirst()).isEqualTo(blob);
+  }
+
+  /** The majority has two of the three fragments that it would need, and one whole copy. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 6, 7})
+  void fetchesTheCopyOfAFailedDispersalFromANodeThatAlsoHasAFragment(int fetcherId) {
+    BlobCluster cluster = BlobCluster.startWithStores(1, 9);
+    cluster.simulation.runFor(2_000);
+    cluster.commitValues(0, 1);
+    byte[] blob = createContent(10_000);
+    List<Object> results = new ArrayList<>();
+    List.of(5, 6, 7).forEach(id -> cluster.getMachine(id).cutPower());
+    cluster.getBlobs(0).disperse(blob, results::add, results::add);
+    cluster.simulation.runFor(500);
+    cluster.getMachine(3).cutPower();
+    cluster.waitUntil(() -> !results.isEmpty());
+    assertThat(results.removeFirst()).isInstanceOf(Lease.class);
+    assertThat(cluster.getMachine(3).getDisk().list("fragments")).hasSize(1);
+    assertThat(cluster.getMachine(3).getDisk().list("blobs")).isEmpty();
+
+    List.of(0, 1, 2, 8).forEach(id -> cluster.getMachine(id).cutPower());
+    List.of(3, 5, 6, 7).forEach(cluster::startNode);
+    cluster.simulation.runFor(10_000);
+    cluster.getBlobs(fetcherId).fetch(ContentHash.of(blob), results::add, results::add);
     cluster.waitUntil(() -> !results.isEmpty());
 
     assertThat(results.getFirst()).isEqualTo(blob);
