@@ -21,6 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("integration")
 class ReducerTest {
   private static final int WINDOW_COUNT = 3;
+  private static final int IDLE_WINDOW = 15;
+  private static final long REQUEST_TIMEOUT_MS = 300_000;
 
   private PipelineCluster cluster;
   private TestSender sender;
@@ -100,6 +102,29 @@ class ReducerTest {
     cluster.assertOfflineDigests(cluster.getLeaderId(), WINDOW_COUNT);
   }
 
+  @Test
+  void receiptRequestOfACommittedWindowDoesNotTimeOut() {
+    startCluster(5);
+    publishIdleWindowBeforeItsReceipt();
+
+    cluster.simulation.runFor(REQUEST_TIMEOUT_MS + 20_000);
+
+    assertThat(state.getAttempt()).isEqualTo(firstAttempt);
+  }
+
+  @Test
+  void receiptRequestOfACommittedWindowDoesNotCountAsLag() {
+    startCluster(5);
+    publishIdleWindowBeforeItsReceipt();
+    long slowWindowMs = getWindowStartMs(IDLE_WINDOW + 2);
+    cluster.failingSteps.setLocalizerCostsMs(startMs -> startMs == slowWindowMs ? 30_000 : 0);
+
+    assertThat(publishWindows(IDLE_WINDOW + 1, IDLE_WINDOW + 3)).isGreaterThan(30_000);
+
+    assertThat(state.getAttempt()).isEqualTo(firstAttempt);
+    cluster.assertOfflineDigests(cluster.getLeaderId(), IDLE_WINDOW + 3);
+  }
+
   /** The owners beyond the limit of senders pass their summaries to their parents. */
   @Test
   void moreOwnersThanSummarySendersGiveTheOfflineDigests() {
@@ -176,6 +201,22 @@ class ReducerTest {
     sender.sendWindows(firstWindow, endWindow);
     cluster.waitUntil(sender::isResolved);
     return cluster.simulation.getNowMs() - startMs;
+  }
+
+  /** The commit of an idle window does not wait for the blobs, and the reducer's is late. */
+  private void publishIdleWindowBeforeItsReceipt() {
+    publishWindows(0, 1);
+    for (int window = 1; window < IDLE_WINDOW; window++) {
+      publishEmptyWindow(window);
+    }
+    cluster.getMachine(reducerId).setComputeLatencyMs(100, 100);
+    publishEmptyWindow(IDLE_WINDOW);
+    cluster.getMachine(reducerId).setComputeLatencyMs(1, 2);
+  }
+
+  private void publishEmptyWindow(int window) {
+    sender.advanceWatermark(window + 1);
+    cluster.waitUntil(() -> state.getNextWindowStartMs() > getWindowStartMs(window));
   }
 
   private Assignment getAssignment() {

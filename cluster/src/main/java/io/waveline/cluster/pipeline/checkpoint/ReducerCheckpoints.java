@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -114,13 +115,17 @@ public final class ReducerCheckpoints {
   }
 
   /**
-   * Passes a receipt for {@link WindowCheckpoint#setReceiptSource} to {@code onStored}. The first
+   * Passes a receipt for {@link WindowCheckpoint#setReceiptSource} to {@code onReceipt}. The first
    * waits only for the copies of the window's input, and later ones also for its output. It may be
-   * called at any time.
+   * called at any time. {@code onReceipt} gets empty if the window is committed or abandoned first.
    */
-  public void awaitReceipt(long startMs, Consumer<byte[]> onStored) {
+  public void awaitReceipt(long startMs, Consumer<Optional<byte[]>> onReceipt) {
+    if (startMs < services.state().getNextWindowStartMs()) {
+      onReceipt.accept(Optional.empty());
+      return;
+    }
     Window window = getWindow(startMs);
-    window.receiptCallbacks.add(onStored);
+    window.receiptCallbacks.add(onReceipt);
     window.inputCopies.allowStoring();
     window.advance();
   }
@@ -192,7 +197,7 @@ public final class ReducerCheckpoints {
     final SortedMap<Integer, List<PartId>> partIds = new TreeMap<>();
     final InputCopies inputCopies;
     final BlobUpload upload = new BlobUpload(services.loop(), this::advance);
-    final List<Consumer<byte[]>> receiptCallbacks = new ArrayList<>();
+    final List<Consumer<Optional<byte[]>>> receiptCallbacks = new ArrayList<>();
     final List<PartEntry> entries = new ArrayList<>();
     boolean isJoined;
     @Nullable SegmentContent blob;
@@ -252,16 +257,20 @@ public final class ReducerCheckpoints {
       List<StoredSegment> inputs = inputCopies.getStoredSegments();
       if (inputs != null && !receiptCallbacks.isEmpty() && (lease != null || !hasSentReceipt)) {
         hasSentReceipt = true;
-        byte[] receipt = encodeReceipt(inputs, lease);
-        List<Consumer<byte[]>> callbacks = List.copyOf(receiptCallbacks);
-        receiptCallbacks.clear();
-        callbacks.forEach(callback -> callback.accept(receipt));
+        answerRequests(Optional.of(encodeReceipt(inputs, lease)));
       }
     }
 
     void close() {
       closed = true;
       inputCopies.cancel();
+      answerRequests(Optional.empty());
+    }
+
+    private void answerRequests(Optional<byte[]> receipt) {
+      List<Consumer<Optional<byte[]>>> callbacks = List.copyOf(receiptCallbacks);
+      receiptCallbacks.clear();
+      callbacks.forEach(callback -> callback.accept(receipt));
     }
 
     /** A joined output is copied by the localizer, as a part of its own blob. */

@@ -119,7 +119,7 @@ final class PartitionRounds {
                 reducerId,
                 new TreeRequest(
                     TreeRequest.Type.PARTITION_ROUND, attempt, startMs, control, bundle)));
-    return calls.sendRequests(requests, onReplies);
+    return calls.sendRequests(startMs, requests, onReplies);
   }
 
   RoundReply decodeReplies(List<byte[]> summaries, List<Reply> replies) {
@@ -187,6 +187,6 @@ final class PartitionRounds {
           reducerId,
           new TreeRequest(type, attempt, startMs, createControl.apply(reducerId), new byte[0]));
     }
-    return calls.sendRequests(requests, onReplies);
+    return calls.sendRequests(startMs, requests, onReplies);
   }
 }

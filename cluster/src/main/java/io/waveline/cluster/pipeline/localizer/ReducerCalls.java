@@ -29,6 +29,7 @@ public final class ReducerCalls {
   /** One request to each of some reducers. */
   final class Call {
 
+    private final long windowStartMs;
     private final Set<Integer> pendingIds;
     private final int participantCount;
     private final List<Reply> replies = new ArrayList<>();
@@ -36,7 +37,9 @@ public final class ReducerCalls {
     private boolean isAwaitedByStep;
     private BooleanSupplier hasInputs = () -> true;
 
-    private Call(Map<Integer, TreeRequest> requests, Consumer<List<Reply>> onReplies) {
+    private Call(
+        long windowStartMs, Map<Integer, TreeRequest> requests, Consumer<List<Reply>> onReplies) {
+      this.windowStartMs = windowStartMs;
       this.isAwaitedByStep =
           requests.values().stream()
               .anyMatch(request -> request.type() == TreeRequest.Type.PARTITION_ROUND);
@@ -116,8 +119,10 @@ public final class ReducerCalls {
    * {@code onReplies} runs when all of {@code requestsByReducerId} are answered, and never inside.
    */
   Call sendRequests(
-      Map<Integer, TreeRequest> requestsByReducerId, Consumer<List<Reply>> onReplies) {
-    Call call = new Call(requestsByReducerId, onReplies);
+      long windowStartMs,
+      Map<Integer, TreeRequest> requestsByReducerId,
+      Consumer<List<Reply>> onReplies) {
+    Call call = new Call(windowStartMs, requestsByReducerId, onReplies);
     calls.add(call);
     requestsByReducerId.forEach(
         (reducerId, request) ->
@@ -176,7 +181,9 @@ public final class ReducerCalls {
         .forEach(probe -> lagsMs.remove(probe.getMemberId()));
   }
 
-  void recordCommit() {
+  /** Ends the calls of the window, since an idle one is committed without the last receipts. */
+  void recordCommit(long windowStartMs) {
+    calls.removeIf(call -> call.windowStartMs <= windowStartMs);
     lagsMs.clear();
   }
 

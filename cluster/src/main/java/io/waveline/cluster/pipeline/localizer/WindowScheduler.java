@@ -147,7 +147,7 @@ public final class WindowScheduler {
         && frozenWindows.getFirst().getStartMs() < state.getNextWindowStartMs()) {
       WindowCommit committed = frozenWindows.remove();
       committed.close();
-      reducers.recordCommit();
+      reducers.recordCommit(committed.getStartMs());
       committed.getTimer().finishCommit();
       skipper.recordCommit(committed.getStartMs());
       counters.localizedWindowCount++;

@@ -64,7 +64,8 @@ public final class Reducer {
       }
       case STATE_RECEIPT ->
           checkpoints.awaitReceipt(
-              startMs, receipt -> responder.accept(Optional.of(new ReducerAnswer(0, receipt))));
+              startMs,
+              receipt -> responder.accept(receipt.map(content -> new ReducerAnswer(0, content))));
       default ->
           throw new IllegalArgumentException("a reducer has no request of type " + request.type());
     }
