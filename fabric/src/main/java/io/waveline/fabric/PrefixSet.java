@@ -31,11 +31,16 @@ public final class PrefixSet implements Iterable<Prefix> {
 
   private static final Interner<PrefixSet> NODES = Interners.newWeakInterner();
 
+  private static final int CACHE_LEVEL_COUNT = 16;
+  private static final int CACHE_LEVEL_LENGTH = 1 << 11;
+
   /**
-   * Recent results by hash. Thousands of switches apply the same change to nearly the same sets.
-   * Threads that race here store valid immutable values.
+   * Recent results by the logarithm of the sets' size and by hash, so that the many results of
+   * small subtrees do not evict those of large ones. Thousands of switches apply the same change to
+   * nearly the same sets. Threads that race here store valid immutable values.
    */
-  private static final @Nullable Result[] RESULT_CACHE = new Result[1 << 12];
+  private static final @Nullable Result[] RESULT_CACHE =
+      new Result[CACHE_LEVEL_COUNT * CACHE_LEVEL_LENGTH];
 
   private final @Nullable PrefixSet lowerHalf;
   private final @Nullable PrefixSet upperHalf;
@@ -250,9 +255,11 @@ public final class PrefixSet implements Iterable<Prefix> {
         case INTERSECTION -> EMPTY;
       };
     }
+    int level = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(left.size | right.size);
+    long hash = HashCommon.mix(31 * left.contentHash + right.contentHash + operation.ordinal());
     int cacheIndex =
-        (int) HashCommon.mix(31 * left.contentHash + right.contentHash + operation.ordinal())
-            & (RESULT_CACHE.length - 1);
+        Math.min(level, CACHE_LEVEL_COUNT - 1) * CACHE_LEVEL_LENGTH
+            + ((int) hash & (CACHE_LEVEL_LENGTH - 1));
     Result cached = RESULT_CACHE[cacheIndex];
     if (cached != null
         && cached.operation() == operation

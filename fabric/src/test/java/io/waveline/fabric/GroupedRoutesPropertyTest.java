@@ -168,11 +168,19 @@ class GroupedRoutesPropertyTest {
       List<RouteUpdate> updates = new ArrayList<>();
       for (int count = random.nextInt(4); count > 0; count--) {
         String name = "s" + random.nextInt(ROUTER_COUNT);
-        if (random.nextInt(20) == 0) {
+        if (seed % 4 >= 2 && random.nextInt(10) == 0) {
           updates.add(RouteUpdate.createMark(Kind.SNAPSHOT, timeMs, name));
         }
         int[] nextHops = random.ints(random.nextInt(4), 5, 8).toArray();
-        updates.add(new RouteUpdate(timeMs, name, selectPrefixes(), nextHops));
+        PrefixSet prefixes = selectPrefixes();
+        updates.add(new RouteUpdate(timeMs, name, prefixes, nextHops));
+        // Similar tables are compiled from each other.
+        for (int router = 0; seed % 4 < 2 && router < ROUTER_COUNT; router++) {
+          PrefixSet shared = prefixes.subtract(PrefixSet.of(universe.get(7 * router)));
+          if (!shared.isEmpty()) {
+            updates.add(new RouteUpdate(timeMs, "s" + router, shared, nextHops));
+          }
+        }
       }
       return updates;
     }

@@ -52,16 +52,42 @@ final class DeviceTableCompiler {
   }
 
   /** Returns null if routes differ within a destination class, so that finer classes are needed. */
-  @Nullable DeviceTable compileTable() {
-    int[] allClasses = {0, coverages.getClasses().size()};
+  @Nullable DeviceTable compileTable(TableTemplates templates) {
     int[] changedClasses = findAffectedClasses(changes);
-    if (changedClasses.length == 0 || Arrays.equals(changedClasses, allClasses)) {
-      return compileRanges(DeviceTable.EMPTY, allClasses);
+    if (Arrays.equals(changedClasses, getAllClasses())) {
+      return compileRanges(DeviceTable.EMPTY, changedClasses);
     }
     // A change is much cheaper to revert in the routes of its own range than in the whole table.
     DeviceTable latest =
-        new DeviceTableCompiler(topology, coverages, device, finalTable, List.of()).compileTable();
-    return latest == null ? null : compileRanges(latest, changedClasses);
+        new DeviceTableCompiler(topology, coverages, device, finalTable, List.of())
+            .compileLatestTable(templates);
+    return latest == null || changedClasses.length == 0
+        ? latest
+        : compileRanges(latest, changedClasses);
+  }
+
+  /** Requires that there are no changes. */
+  private @Nullable DeviceTable compileLatestTable(TableTemplates templates) {
+    TableTemplates.Template template = templates.findTemplate(finalTable);
+    DeviceTable converted = template == null ? null : template.convertTable(this::getGroup);
+    DeviceTable table;
+    if (template == null || converted == null) {
+      table = compileRanges(DeviceTable.EMPTY, getAllClasses());
+    } else {
+      List<int[]> ranges = listRanges(template.listDifferences(finalTable));
+      for (int ownClass : coverages.getClasses().getAttachedClasses(template.device())) {
+        ranges.add(new int[] {ownClass, ownClass + 1});
+      }
+      table = compileRanges(converted, joinRanges(ranges));
+    }
+    if (table != null) {
+      templates.addTemplate(device, finalTable, table, this::getGroup);
+    }
+    return table;
+  }
+
+  private int[] getAllClasses() {
+    return new int[] {0, coverages.getClasses().size()};
   }
 
   /**
@@ -74,11 +100,23 @@ final class DeviceTableCompiler {
   }
 
   private int[] findAffectedClasses(List<RouteChange> selectedChanges) {
-    List<Coverage> affected = new ArrayList<>();
-    selectedChanges.forEach(change -> affected.add(coverages.findCoverage(change.prefixes())));
-    affected.sort(Comparator.comparingInt(Coverage::start));
+    return joinRanges(listRanges(selectedChanges.stream().map(RouteChange::prefixes).toList()));
+  }
+
+  /** Returns the start and the end of the classes that each set may match. */
+  private List<int[]> listRanges(List<PrefixSet> sets) {
+    List<int[]> ranges = new ArrayList<>();
+    for (PrefixSet prefixes : sets) {
+      Coverage coverage = coverages.findCoverage(prefixes);
+      ranges.add(new int[] {coverage.start(), coverage.end()});
+    }
+    return ranges;
+  }
+
+  private int[] joinRanges(List<int[]> ranges) {
+    ranges.sort(Comparator.comparingInt(range -> range[0]));
     IntArrayList bounds = new IntArrayList();
-    affected.forEach(range -> ClassRanges.appendRange(bounds, range.start(), range.end()));
+    ranges.forEach(range -> ClassRanges.appendRange(bounds, range[0], range[1]));
     if (bounds.size() / 2L * (finalTable.getValueCount() + changes.size()) > MAX_READ_COUNT) {
       bounds.removeElements(1, bounds.size() - 1);
     }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,10 @@ final class PrefixMap<V> {
 
   PrefixSet getPrefixes(V value) {
     return setsByValue.getOrDefault(value, PrefixSet.EMPTY);
+  }
+
+  Set<V> getValues() {
+    return setsByValue.keySet();
   }
 
   int getValueCount() {

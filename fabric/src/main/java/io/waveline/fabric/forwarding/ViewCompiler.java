@@ -42,6 +42,7 @@ final class ViewCompiler {
 
   private DestinationClasses classes;
   private CoverageIndex coverages;
+  private TableTemplates templates = new TableTemplates();
   private FlatTablesBuilder flatBuilder;
   private @Nullable UsedLinks usedLinks;
 
@@ -119,6 +120,7 @@ final class ViewCompiler {
           new DestinationClasses(
               topology, /* isPerHost= */ true, findDividingPrefixes(fromMs, toMs));
       coverages = new CoverageIndex(classes);
+      templates = new TableTemplates();
       usedLinks = null;
       routedLinks.clear();
       Arrays.setAll(switches, device -> new CompiledSwitch(switches[device].slot));
@@ -181,7 +183,7 @@ final class ViewCompiler {
         IntStream.range(0, switches.length)
             .filter(device -> !switches[device].moveSpanIfUnchanged(fromMs, toMs))
             .toArray();
-    // Switches share only the coverage index.
+    // Switches share only the coverage index and the templates.
     IntStream stream = Arrays.stream(devices);
     if (!(devices.length >= MIN_PARALLEL_SWITCH_COUNT ? stream.parallel() : stream)
         .allMatch(device -> updateKnownTable(device, fromMs, toMs))) {
@@ -248,7 +250,7 @@ final class ViewCompiler {
     DeviceTable table =
         isPatchable
             ? compiler.patchTable(compiled.knownTable, movedChanges)
-            : compiler.compileTable();
+            : compiler.compileTable(templates);
     if (table == null) {
       return false;
     }
