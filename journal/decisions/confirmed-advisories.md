@@ -42,4 +42,6 @@ Alarms between switches stayed at 67 of 96, and their median fell from 35 to 25 
 - **The two targets exclude each other without port counters.** The faults that do not page within two minutes are complete blackholes of a host's link, reduced rates on it, and mild one-way impairments. Each has the records
   of an event that happens hundreds or thousands of times a week. The choice fell on fewer pages, because these faults still get an advisory at once, and all but the blackholes are confirmed later.
 - The remaining false confirmations are real and heavy impairments whose cause is in a host or a configuration: failed neighbor resolution, starved traffic classes, pause frames, a wrong MTU, offload bugs and hung transmit queues.
+- Confirming `link_set` added false confirmations for a longer path between regions: 9 in 9 such events, which are 3 a week. Failed neighbor resolution confirms several host links of one rack separately.
+- An alarm ends the fits of its link, but a confirmed advisory does not. Such a link is fitted in every window, within the work budget.
 - With `--no-causes`, two events that follow each other on one link can pass for one lasting fault. That gave 2 false alarms among 240 densely packed events.

@@ -100,8 +100,6 @@ final class TestFabric {
   Parallelism parallelism = Parallelism.NONE;
   AnalysisSettings settings = AnalysisSettings.DEFAULT;
 
-  /** Applies only with one worker. */
-
   /** Multiplies the speeds in the inventory. */
   double speedFactor = 1;
 

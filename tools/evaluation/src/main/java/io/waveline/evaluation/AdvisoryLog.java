@@ -133,8 +133,8 @@ final class AdvisoryLog {
       long timeMs = event.window().endMs();
       List<Integer> links = event.links().stream().map(simulation.getNetwork()::findLink).toList();
       long faultyCount = links.stream().filter(link -> !truth.isFalseAlarm(link, timeMs)).count();
-      if (event.raisesConfirmedAdvisory() && event.cause() == AdvisoryCause.SWITCH
-          ? faultyCount <= 1 && !truth.hasRecentFailure(event.device(), timeMs)
+      if ((event.raisesConfirmedAdvisory() && event.cause() == AdvisoryCause.SWITCH)
+          ? (faultyCount <= 1 && !truth.hasRecentFailure(event.device(), timeMs))
           : faultyCount == 0) {
         advisories.add(
             new RunResult.EventAdvisory(
