@@ -53,5 +53,4 @@ through discards and snapshots and compares with one batch.
   Both are refused now. Data frames write `ecmp_seed` as `7.0` because hosts leave it empty; that is
   accepted. `4.29E+09` stays refused, because a spreadsheet has rounded it.
 
-A change still costs time in proportion to the switch's whole table, when it enters the view and
-when it leaves it. Patching only the affected runs has not been tried.
+A change cost time in proportion to the switch's whole table, until [shared prefix sets](shared-prefix-sets.md).
