@@ -27,6 +27,7 @@ The digests were equal in all versions, and so was the evidence against each cau
 | The starts of the search, their refinements, the two directions, the outage, the causes and the services run in parallel | A third of the wall time, at the same CPU time |
 | `averageOverSlowFlows` summed the whole fit again for each flow, which took quadratic time | 15% of the CPU time of fivefold samples in one pair of runs on one thread, and 13% of their profile. It was 2% of the profile of the recorded samples |
 | The healthy shares read columns instead of an object for each flow, and the switching probabilities are an array | 2 to 6% with fivefold samples in four pairs on one thread, and within the noise with the recorded ones |
+| The verdict's explanations are sorted by a status that is computed once, not in each comparison | Not measured. At a million hosts in a surge, ranking the causes again had 1.5% of the localizer's samples, and the explanations 2.5% |
 
 With the recorded samples on four threads, the last version was slower than the second in two of three runs, and took more CPU time in all.
 The runs on one thread showed no such loss, and we did not find its cause.

@@ -168,23 +168,29 @@ public final class Reports {
   }
 
   public Details createDetails(Diagnostics diagnostics) {
-    long raisedCount =
+    // A status ranks all causes of the link, so the sort must not compute it in each comparison.
+    record RankedAssessment(Assessment assessment, Status status) {}
+    List<RankedAssessment> ranked =
         assessments.stream()
+            .map(assessment -> new RankedAssessment(assessment, getStatus(assessment)))
+            .toList();
+    long raisedCount =
+        ranked.stream()
             .filter(
-                assessment ->
-                    getStatus(assessment) == Status.ALARM && !assessment.attribution().isEmpty())
+                entry -> entry.status == Status.ALARM && entry.assessment.attribution().isPresent())
             .count();
     List<Assessment> explained =
-        assessments.stream()
+        ranked.stream()
             .filter(
-                assessment ->
-                    getStatus(assessment) != Status.WATCHED
-                        || assessment.candidate().getSample() != null)
+                entry ->
+                    entry.status != Status.WATCHED
+                        || entry.assessment.candidate().getSample() != null)
             // A link that has just got its alarm comes first, so that it is not truncated.
             .sorted(
-                Comparator.comparing(this::getStatus)
-                    .thenComparing(assessment -> assessment.attribution().isEmpty()))
+                Comparator.comparing(RankedAssessment::status)
+                    .thenComparing(entry -> entry.assessment.attribution().isEmpty()))
             .limit(Math.max(MAX_EXPLANATION_COUNT, raisedCount))
+            .map(RankedAssessment::assessment)
             .toList();
     List<LinkExplanation> links =
         observation.budget().admitTasks(Stage.REPORTS, explained, Reports::estimateCost).stream()
