@@ -47,25 +47,23 @@ record DiagnosticsRequest(
       BitSet distrustedSwitches,
       BitSet maskedDevices,
       ReportedInterfaces interfaces) {
-    /** Of the sets that can be large, a partition gets only its {@code endSwitches}. */
-    private void writeTo(BinaryWriter writer, BitSet endSwitches) {
+    /** A partition gets only the flags of the devices at the ends of its links. */
+    private void writeTo(BinaryWriter writer, BitSet endDevices) {
       writer.writeBoolean(hasScoredRecords);
       writer.writeString(dominantCause == null ? "" : dominantCause.name());
       writer.writeString(stoppedCause.name());
-      List.of(
-              intersectSets(uncoveredSwitches, endSwitches),
+      for (BitSet set :
+          List.of(
+              uncoveredSwitches,
               distrustedSwitches,
               maskedDevices,
-              intersectSets(interfaces.memberSwitches(), endSwitches),
-              intersectSets(interfaces.egressSwitches(), endSwitches),
-              intersectSets(interfaces.ingressSwitches(), endSwitches))
-          .forEach(set -> RangeIndex.ofCount(set.length()).writeLinks(writer, set));
-    }
-
-    private static BitSet intersectSets(BitSet first, BitSet second) {
-      BitSet common = (BitSet) second.clone();
-      common.and(first);
-      return common;
+              interfaces.memberSwitches(),
+              interfaces.egressSwitches(),
+              interfaces.ingressSwitches())) {
+        BitSet ownDevices = (BitSet) set.clone();
+        ownDevices.and(endDevices);
+        RangeIndex.ofCount(ownDevices.length()).writeLinks(writer, ownDevices);
+      }
     }
 
     private static Fabric readFrom(BinaryReader reader) {
@@ -91,8 +89,8 @@ record DiagnosticsRequest(
    */
   record Window(
       Fabric fabric, BitSet unobservedLinks, BitSet impairedLinks, CounterMap statistics) {
-    private void writeTo(BinaryWriter writer, RangeIndex links, BitSet endSwitches) {
-      fabric.writeTo(writer, endSwitches);
+    private void writeTo(BinaryWriter writer, RangeIndex links, BitSet endDevices) {
+      fabric.writeTo(writer, endDevices);
       links.writeLinks(writer, unobservedLinks);
       links.writeLinks(writer, impairedLinks);
       CounterMap namedCables = new CounterMap();
@@ -119,7 +117,7 @@ record DiagnosticsRequest(
   }
 
   /** Returns the request for the partition of {@code links}. */
-  byte[] encode(RangeIndex links, BitSet endSwitches) {
+  byte[] encode(RangeIndex links, BitSet endDevices) {
     BinaryWriter writer = new BinaryWriter().writeBoolean(isWarmingUp);
     links.writeLinks(writer, standbyLinks);
     writer.writeBoolean(losses.isPresent());
@@ -130,7 +128,7 @@ record DiagnosticsRequest(
           writer.writeBoolean(present.hasMeasuredAcks);
         });
     writer.writeBoolean(window.isPresent());
-    window.ifPresent(present -> present.writeTo(writer, links, endSwitches));
+    window.ifPresent(present -> present.writeTo(writer, links, endDevices));
     return writer.toByteArray();
   }
 

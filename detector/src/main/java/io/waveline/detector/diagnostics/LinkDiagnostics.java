@@ -108,7 +108,7 @@ public final class LinkDiagnostics {
             partition ->
                 request.encode(
                     RangeIndex.of(layout.getLinks(partition)),
-                    layout.getEndSwitches(partition, topology)))
+                    layout.getEndDevices(partition, topology)))
         .toList();
   }
 

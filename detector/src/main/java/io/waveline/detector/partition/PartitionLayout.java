@@ -29,7 +29,7 @@ public final class PartitionLayout {
   private final List<LinkRange> linkPartitions = new ArrayList<>();
   private final List<IndexRange> switchesByRegion = new ArrayList<>();
 
-  private final Map<Integer, BitSet> endSwitches = new ConcurrentHashMap<>();
+  private final Map<Integer, BitSet> endDevices = new ConcurrentHashMap<>();
 
   /** The first link of each link partition in each of the three ranges, in ascending order. */
   private final int[] rangeStarts;
@@ -117,22 +117,20 @@ public final class PartitionLayout {
     return podsByPartition.get(linkPartition);
   }
 
-  /** Returns the switches at the ends of the partition's links. Callers do not modify the set. */
-  public BitSet getEndSwitches(int linkPartition, Topology topology) {
-    return endSwitches.computeIfAbsent(
+  /** Returns the devices at the ends of the partition's links. Callers do not modify the set. */
+  public BitSet getEndDevices(int linkPartition, Topology topology) {
+    return endDevices.computeIfAbsent(
         linkPartition,
         _ -> {
-          BitSet switches = new BitSet();
+          BitSet devices = new BitSet();
           getLinks(linkPartition)
               .listLinks()
               .forEach(
                   link -> {
-                    switches.set(topology.getTargetDevice(2 * link));
-                    if (!topology.isHostLink(link)) {
-                      switches.set(topology.getSourceDevice(2 * link));
-                    }
+                    devices.set(topology.getSourceDevice(2 * link));
+                    devices.set(topology.getTargetDevice(2 * link));
                   });
-          return switches;
+          return devices;
         });
   }
 
