@@ -39,8 +39,8 @@ Decoding was measured with both builds in one JVM, which alternated every four b
 | An address base for each family (message version 7) | Dual-stack **43.7 to 22.1 bytes**, decoding 110 to 101 ns, unpacking 26 to 24 ns | 17 bytes without IPv6 |
 | The spool overwrites resolved files | Its writes 21 to 6 ns, in two profiles. It gains nothing during a backlog, when no file is resolved | 5 |
 | The scrubber hashes pieces that bypass the page cache | 15 to 10 ms of each second for three nodes, in two profiles at different rates | 5 |
-| No second poll under traffic | The standby thread 14 to 6 ms a second, in two runs | |
-| A pause of 10 ms instead of 4 ms, unless a socket was busy in the last minute | 232 to 106 wake-ups and 49 to 34 ms a second at 0.1M records/s, in one simultaneous pair | |
+| No second poll under traffic ([reverted](#fewer-wake-ups-lose-bursts)) | The standby thread 14 to 6 ms a second, in two runs | |
+| A pause of 10 ms instead of 4 ms, unless a socket was busy in the last minute ([reverted](#fewer-wake-ups-lose-bursts)) | 232 to 106 wake-ups and 49 to 34 ms a second at 0.1M records/s, in one simultaneous pair | |
 | The forwarder keeps chunks in memory across files; templates are encoded by instance; a batch builds no Status | Not timed alone. Their parts of the profile were 5, 6 and 4 ns | |
 
 Together, decoding went from 49 to 48 ns on the plain fabric, from 121 to 95 on the redundant one, and from 139 to 107 with sFlow.
@@ -56,12 +56,34 @@ A datagram with both families had rows of 28 address bytes, because every row to
 | Convert in the relay and when sending, until the Status permits version 7 (chosen) | Costs a second pass for such messages during an upgrade |
 
 The two relays of a pair can deliver one datagram in both versions. Comparing and hashing records therefore convert to version 6, which gives exactly the bytes of e9d04f72. The digests of dual-stack input change.
+At first they also depended on the version of each message, and thus on which relay's copy counted, and on whether a relay had spooled it before its first Status. Converting every message for its content hash
+would cost most of the gain. That hash therefore omits the rows of a message with IPv6 sources, and keeps its header with the payload hash, its sections, its mantissas and its bases.
 On a dual-stack `medium` of 40 s, all other fields of the windows were equal, and `replay` gave the digests of `analyze`.
 
 ### Spare spool files
 
 Most of a buffered write was the allocation of pages. Direct writes would make the decoder's thread wait for the disk, so files are reused instead. Three rules keep that safe. An end marker follows each write, so that the
 earlier content is not read. A file is reused only after the spool has closed it, or a late truncation would cut new data. Its rename must be durable first, or a power loss could leave new chunks, with their watermarks, before older ones.
+A failed rename or open at first left the file on the disk, outside `max_spool_bytes`, until the next start. It now stays a spare under both names until it is open.
+
+### Fewer wake-ups lose bursts
+
+Both savings in the receiver were reverted. Each version of `UdpReceiver` ran alternately with its two threads on two cores of a loaded machine, without decoding. After 0.1 s of light traffic, one burst of 1,400-byte
+datagrams came over loopback. The smaller buffer was set by requesting that size. Each cell has the dropped datagrams of three rounds of six bursts.
+
+| `rmem_max` | Exporters | Burst | e9d04f72 | No second poll (9c475d49) | And the longer pause (0dd822df) |
+| --- | --- | --- | --- | --- | --- |
+| 4 MiB | 1 | 12,000 at 400,000/s | 0, 0, 497 | 0, 0, 0 | 770, 274, 244 |
+| 4 MiB | 1 | 12,000 at about 570,000/s | 0, 0, 2,001 | 0, 0, 1,722 | 6,803, 3,546, 4,118 |
+| 4 MiB | 1 | 12,000 at about 620,000/s | 346, 1,239, 2,190 | 228, 1,170, 471 | 12,881, 9,239, 11,003 |
+| 4 MiB | 256 | 100,000 at about 600,000/s | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| 212,992 | 1 | 2,000 at 200,000/s | 2, 0, 718 | 0, 0, 2,183 | 0, 78, 750 |
+| 212,992 | 1 | 2,000 at 400,000/s | 752, 266, 346 | 616, 292, 1,215 | 491, 462, 1,702 |
+| 212,992 | 1 | 2,000 at about 590,000/s | 1,610, 2,018, 2,253 | 2,231, 1,754, 3,801 | 1,712, 2,629, 3,604 |
+| 212,992 | 256 | 40,000 at about 590,000/s | 1,682, 408, 2,114 | 688, 1,020, 1,676 | 398, 1,262, 2,096 |
+
+The longer pause loses several times as much wherever one socket takes a burst. Without the second poll, a lightly loaded thread pauses twice for each read, so a burst more often begins in a pause. That difference
+is within the noise, but it was not shown to be harmless, and it saved only 8 ms a second. With many exporters the versions were alike, so this does not explain the loss of 1.6% above. Buffers of 64 MiB were not measured, since all versions pause for 10 ms with them.
 
 ## What failed
 

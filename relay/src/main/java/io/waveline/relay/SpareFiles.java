@@ -4,6 +4,7 @@ import io.waveline.runtime.Disk;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolved spool files that wait to be overwritten. Their pages and blocks are allocated already,
@@ -73,16 +74,21 @@ final class SpareFiles {
   }
 
   /**
-   * Renames a spare file to {@code spoolPath}, and returns whether there was one. Its new name must
-   * be durable first, or a power loss could put new chunks before older ones.
+   * Renames a spare file to {@code spoolPath} and opens it, or returns null if there is none. Its
+   * name as a spare must be durable first, or a power loss could put new chunks before older ones.
+   * After a failure the file may have either name, and {@link #deleteAll} must be the next call.
    */
-  boolean takeFile(String spoolPath) throws IOException {
+  Disk.@Nullable File takeFile(String spoolPath) throws IOException {
     if (spares.isEmpty() || spares.getFirst().number() >= syncedCount) {
-      return false;
+      return null;
     }
-    String path = spares.removeFirst().path();
-    worker.runAction(() -> disk.rename(path, spoolPath));
-    return true;
+    Spare spare = spares.getFirst();
+    spares.addFirst(new Spare(spoolPath, 0, spare.number()));
+    worker.runAction(() -> disk.rename(spare.path(), spoolPath));
+    Disk.File handle = worker.runWork(() -> disk.open(spoolPath));
+    spares.removeFirst();
+    spares.removeFirst();
+    return handle;
   }
 
   void deleteAll() throws IOException {

@@ -592,9 +592,11 @@ final class Spool {
 
   private OpenFile openOutput() throws IOException {
     SpoolFile file = new SpoolFile("%s/%018d".formatted(DIRECTORY, nextFileNumber++), 0);
-    file.isReused = spares.takeFile(file.path);
+    Disk.File reused = spares.takeFile(file.path);
+    file.isReused = reused != null;
     file.isOpen = true;
-    OpenFile opened = new OpenFile(file, worker.runWork(() -> disk.open(file.path)));
+    OpenFile opened =
+        new OpenFile(file, reused != null ? reused : worker.runWork(() -> disk.open(file.path)));
     unreadFiles.add(file);
 
     output = opened;

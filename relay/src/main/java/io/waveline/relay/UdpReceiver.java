@@ -47,23 +47,13 @@ final class UdpReceiver implements Closeable {
   private static final int MAX_BATCHES_PER_SOCKET_TURN = 8;
 
   /**
-   * A wake-up costs as much as reading 50 datagrams, so the thread pauses to let them collect, for
-   * less time than a burst takes to fill half of one socket's buffer.
+   * A wake-up costs as much as reading 20 datagrams, so the thread pauses to let them collect, for
+   * less time than a 4 Gbit/s burst takes to fill half of one socket's buffer. A longer pause while idle
+   * loses the first burst: journal/decisions/ingest-cost.md.
    */
   private static final long MAX_PAUSE_NS = 10_000_000;
 
-  /** 1.6 Gbit/s for one socket, which has only a few of the exporters. */
-  private static final long BURST_NS_PER_BYTE = 5;
-
-  /** 4 Gbit/s. It applies for {@link #BUSY_PERIOD_US} after a socket was found busy. */
-  private static final long BUSY_NS_PER_BYTE = 2;
-
-  private static final long BUSY_PERIOD_US = 60_000_000;
-
-  /** A socket is busy if one turn reads more than its buffer's size divided by this. */
-  private static final int BUSY_DIVISOR = 16;
-
-  private static final int TYPICAL_DATAGRAM_BYTES = 1_500;
+  private static final long BURST_NS_PER_BYTE = 2;
 
   private final List<UdpSocket> sockets = new ArrayList<>();
 
@@ -76,15 +66,13 @@ final class UdpReceiver implements Closeable {
 
   private final BlockingQueue<DatagramBlock> filledBlocks;
   private final BlockingDeque<DatagramBlock> emptyBlocks;
-  private final int socketBufferBytes;
+  private final long pauseNs;
   private DatagramBlock block = new DatagramBlock();
   private int batchIndex;
   private int batchSize;
   private int batchCollectorPort;
   private int nextSocketIndex;
   private boolean hasWarnedOfDrops;
-  private volatile boolean wereSocketsEmpty;
-  private volatile long busyUntilUs = Long.MIN_VALUE;
   private volatile long latestToken;
   private volatile long lastDrainUs = getMonotonicUs();
   private volatile long blockDeadlineUs = getMonotonicUs();
@@ -109,11 +97,12 @@ final class UdpReceiver implements Closeable {
       close();
       throw failure;
     }
-    socketBufferBytes = sockets.getFirst().getBufferBytes();
-    if (socketBufferBytes < MIN_ADVISED_SOCKET_BUFFER_BYTES) {
+    int bufferBytes = sockets.getFirst().getBufferBytes();
+    pauseNs = Math.min(MAX_PAUSE_NS, bufferBytes * BURST_NS_PER_BYTE / 2);
+    if (bufferBytes < MIN_ADVISED_SOCKET_BUFFER_BYTES) {
       LOGGER.warn(
           "the UDP receive buffer has only {} bytes, so bursts may be lost; raise net.core.rmem_max to {}",
-          socketBufferBytes,
+          bufferBytes,
           SOCKET_BUFFER_BYTES);
     }
   }
@@ -143,8 +132,9 @@ final class UdpReceiver implements Closeable {
     DatagramBlock next = filledBlocks.poll();
     for (; next == null; next = filledBlocks.poll()) {
       if (readSockets(filledBlocks::isEmpty) && filledBlocks.isEmpty()) {
-        LockSupport.parkNanos(getPauseNs());
-        awaitInput((int) Math.ceilDiv(Math.max(0, blockDeadlineUs - getMonotonicUs()), 1000));
+        LockSupport.parkNanos(pauseNs);
+        long remainingUs = Math.max(0, blockDeadlineUs - getMonotonicUs());
+        var _ = UdpSocket.awaitReadable(sockets, (int) Math.ceilDiv(remainingUs, 1000));
       }
     }
     return next;
@@ -159,23 +149,15 @@ final class UdpReceiver implements Closeable {
    */
   void readSocketsIfOverdue() {
     long initialDrainUs = lastDrainUs;
-    LockSupport.parkNanos(2 * getPauseNs());
+    LockSupport.parkNanos(2 * pauseNs);
     if (lastDrainUs == initialDrainUs) {
       drainSockets();
     }
-    awaitInput(BLOCK_INTERVAL_MS);
+    var _ = UdpSocket.awaitReadable(sockets, BLOCK_INTERVAL_MS);
   }
 
   long getPauseNs() {
-    long nsPerByte = lastDrainUs < busyUntilUs ? BUSY_NS_PER_BYTE : BURST_NS_PER_BYTE;
-    return Math.min(MAX_PAUSE_NS, socketBufferBytes * nsPerByte / 2);
-  }
-
-  /** Polling all sockets costs as much as reading 20 datagrams, so steady traffic omits it. */
-  private void awaitInput(int timeoutMs) {
-    if (wereSocketsEmpty) {
-      var _ = UdpSocket.awaitReadable(sockets, timeoutMs);
-    }
+    return pauseNs;
   }
 
   /** Queues the waiting datagrams as far as there is room, in at least one block. */
@@ -197,7 +179,6 @@ final class UdpReceiver implements Closeable {
     long token = latestToken;
     long pollUs = getMonotonicUs();
     BitSet unread = UdpSocket.awaitReadable(sockets, 0);
-    wereSocketsEmpty = unread.isEmpty();
     for (int turn = 0;
         turn < sockets.size() && storeBatch() && mayContinue.getAsBoolean();
         turn++) {
@@ -264,14 +245,9 @@ final class UdpReceiver implements Closeable {
   /** Returns whether the socket is empty. */
   private boolean receiveDatagrams(int socketIndex) {
     batchCollectorPort = collectorPorts.get(socketIndex);
-    long burstBytes = 0;
     for (int count = 0; count < MAX_BATCHES_PER_SOCKET_TURN; count++) {
       batchIndex = 0;
       batchSize = batch.receiveFrom(sockets.get(socketIndex));
-      burstBytes += (long) batchSize * TYPICAL_DATAGRAM_BYTES;
-      if (burstBytes > socketBufferBytes / BUSY_DIVISOR) {
-        busyUntilUs = getMonotonicUs() + BUSY_PERIOD_US;
-      }
       if (!storeBatch()) {
         return false;
       } else if (batchSize < DatagramBatch.CAPACITY) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.LittleEndian;
 import io.waveline.runtime.Disk;
+import io.waveline.runtime.simulation.FailingDisk;
 import io.waveline.runtime.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -18,6 +19,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,8 +55,12 @@ class SpoolTest {
 
   /** Fills and resolves a file of 1.5 MB, so that the next file reuses it. */
   private Spool createSpoolWithSpareFile() throws IOException {
+    return createSpoolWithSpareFile(_ -> false);
+  }
+
+  private Spool createSpoolWithSpareFile(Predicate<String> shouldFail) throws IOException {
     disk.wipe();
-    Spool spool = new Spool(disk, 64 << 20);
+    Spool spool = new Spool(FailingDisk.wrapDisk(disk, shouldFail), 64 << 20);
     BinaryWriter messages = createMessages(15_000);
     listRange(0, 100).forEach(timeMs -> spool.append(encodeChunk(timeMs, timeMs, messages)));
     assertThat(readWatermarks(spool)).hasSize(100);
@@ -106,6 +113,41 @@ class SpoolTest {
       if (isSpareSynced) {
         assertThat(unresolved).containsAll(listRange(100, 210));
       }
+    }
+  }
+
+  /** With {@code isKilled}, no operation from the failing one on takes effect. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void losesAndLeaksNothingWhicheverOperationOfAReuseFails(boolean isKilled) throws IOException {
+    AtomicInteger operationsBeforeFailure = new AtomicInteger();
+    for (int index = 0; index == 0 || operationsBeforeFailure.get() < 0; index++) {
+      operationsBeforeFailure.set(Integer.MAX_VALUE);
+      Spool spool =
+          createSpoolWithSpareFile(
+              _ -> {
+                int remainingCount = operationsBeforeFailure.getAndDecrement();
+                return isKilled ? remainingCount <= 0 : remainingCount == 0;
+              });
+      spool.sync();
+      operationsBeforeFailure.set(index);
+      long writtenEnd = 200;
+      for (int timeMs = 200; timeMs < 203; timeMs++) {
+        appendChunks(spool, timeMs, timeMs + 1);
+        writtenEnd = operationsBeforeFailure.get() >= 0 ? timeMs + 1 : writtenEnd;
+      }
+      if (!isKilled) {
+        int remainingCount = operationsBeforeFailure.getAndSet(Integer.MAX_VALUE);
+        spool.close();
+        operationsBeforeFailure.set(remainingCount);
+        assertThat(disk.copyFiles().values().stream().mapToLong(content -> content.length).sum())
+            .as("bytes on disk after a failure of operation %d", index)
+            .isEqualTo(103 * CHUNK_BYTES);
+      }
+
+      assertThat(readWatermarks(new Spool(disk, 64 << 20)).stream().filter(ms -> ms >= 100))
+          .startsWith(listRange(100, isKilled ? writtenEnd : 203).toArray(Long[]::new))
+          .isSorted();
     }
   }
 

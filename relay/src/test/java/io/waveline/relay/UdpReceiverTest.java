@@ -106,29 +106,17 @@ class UdpReceiverTest {
     }
   }
 
+  /** The first burst after an idle period has no precursor: journal/decisions/ingest-cost.md. */
   @Test
-  void pausesLessAfterABurstAtOneSocket() throws IOException {
+  void pausesForLessThanABurstTakesToFillOneSocketEvenWhenIdle() throws IOException {
     try (UdpReceiver receiver =
             new UdpReceiver(List.of(new Endpoint("127.0.0.1", 0)), 16 << 20, 0);
-        DatagramChannel exporter = DatagramChannel.open();
         UdpSocket probe =
             UdpSocket.bind(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 64 << 20, false)) {
-      assumeTrue(probe.getBufferBytes() <= 4 << 20, "a larger buffer always has the longest pause");
-      exporter.connect(receiver.getEndpoints().getFirst().toSocketAddress());
-      long initialPauseNs = receiver.getPauseNs();
-      exporter.write(ByteBuffer.allocate(8));
-      receiver.receiveBlocks();
-      assertThat(receiver.getPauseNs()).isEqualTo(initialPauseNs);
+      long bytesAt8GbitPerSecond = receiver.getPauseNs();
 
-      for (int index = 0; index < 250; index++) {
-        exporter.write(ByteBuffer.allocate(8));
-      }
-      receiver.receiveBlocks();
-
-      assertThat(receiver.getPauseNs())
-          .isEqualTo(probe.getBufferBytes())
-          .isLessThan(initialPauseNs);
+      assertThat(bytesAt8GbitPerSecond).isPositive().isLessThanOrEqualTo(probe.getBufferBytes());
     }
   }
 
