@@ -38,8 +38,7 @@ final class SingleBaseConverter {
       }
     }
 
-    int rowBits = MessageLayout.getFieldPosition(data, widthsOffset, FIELD_COUNT);
-    int mantissasOffset = widthsOffset + FIELD_COUNT + Math.ceilDiv(rowCount * rowBits, Byte.SIZE);
+    int mantissasOffset = message.getMantissasOffset();
     int mantissasLength = message.getMantissasEnd() - mantissasOffset;
     int basesLength = message.getOffset() + message.getLength() - message.getBasesOffset();
     int length = output.getEndOffset() + mantissasLength + basesLength;

@@ -59,6 +59,14 @@ class SecondBaseTest {
     assertThat(createMessage(1001).conflictsWith(RELEASED_COPY)).isTrue();
   }
 
+  /** A window's digest must not depend on which relay's copy arrives, or on when it was spooled. */
+  @Test
+  void hashesTheContentOfBothVersionsAlike() {
+    assertThat(createMessage(1000).hashContent())
+        .isEqualTo(RELEASED_COPY.hashContent())
+        .isNotEqualTo(createMessage(1001).hashContent());
+  }
+
   /** The writer also gets further records after a finish. */
   @Test
   void preservesRandomRecordsInBothVersions() {
@@ -79,6 +87,7 @@ class SecondBaseTest {
         FlowMessage message = writer.finish();
         for (FlowMessage copy : List.of(message, message.toCompatibleVersion())) {
           assertThat(FlowMessage.validate(copy.getData(), 0, copy.getLength())).isOne();
+          assertThat(copy.hashContent()).isEqualTo(message.hashContent());
           assertThat(copy.getInterfaceNames()).isEqualTo(message.getInterfaceNames());
           assertThat(RecordingSink.readRecords(copy))
               .usingRecursiveComparison()
