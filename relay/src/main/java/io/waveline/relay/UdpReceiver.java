@@ -48,8 +48,8 @@ final class UdpReceiver implements Closeable {
 
   /**
    * A wake-up costs as much as reading 20 datagrams, so the thread pauses to let them collect, for
-   * less time than a 4 Gbit/s burst takes to fill half of one socket's buffer. A longer pause while idle
-   * loses the first burst: journal/decisions/ingest-cost.md.
+   * less time than a 4 Gbit/s burst takes to fill half of one socket's buffer. A longer pause while
+   * idle loses the first burst: journal/decisions/ingest-cost.md.
    */
   private static final long MAX_PAUSE_NS = 10_000_000;
 

@@ -40,15 +40,23 @@ public final class RelayPairRun {
   private static final int MAX_FAULT_SECONDS = 40;
   private static final int IDLE_SECONDS = 180;
   private static final int HASH_EXPIRY_SECONDS = 660;
+  private static final long MAX_CLOCK_OFFSET_MS = 30_000;
   private static final long CONVERGENCE_TIMEOUT_MS = 120_000;
 
-  /** How often a passing run reached the cases that it is meant to test. */
+  /**
+   * How often a passing run reached the cases that it is meant to test.
+   *
+   * @param expiredCount the {@code expired} outcomes that the random faults caused
+   * @param expiredCopyCount those of counted datagrams that a relay read only after their hashes
+   *     had expired, which {@link #runLeaseSeed} causes with any seed
+   */
   public record Result(
       long gapWindowCount,
       long delayedCopyCount,
       long undecodedCopyCount,
       long lateCount,
-      long expiredCount) {}
+      long expiredCount,
+      long expiredCopyCount) {}
 
   private final PipelineCluster cluster;
   private final RandomGenerator random;
@@ -92,7 +100,8 @@ public final class RelayPairRun {
   public static Result runLeaseSeed(long seed) throws IOException {
     RelayPairRun run = new RelayPairRun(seed);
     run.sflowDatagramsPerSecond = 8;
-    run.relays.getLast().clockOffsetMs = run.random.nextBoolean() ? run.random.nextLong(30_000) : 0;
+    run.relays.getLast().clockOffsetMs =
+        run.random.nextBoolean() ? run.random.nextLong(MAX_CLOCK_OFFSET_MS) : 0;
     for (int subAgent = 2; subAgent < IDLE_AGENT_COUNT; subAgent++) {
       // Version 5, no agent address, sequence number and uptime 1, and no samples.
       byte[] payload =
@@ -108,7 +117,21 @@ public final class RelayPairRun {
     Result result = run.execute();
     run.delayCopiesUntilNextBoot();
     run.compareWindows(run.awaitOutcomes());
-    return result;
+    Map<MessageId, Answer> counted = run.findCountedCopies();
+    return new Result(
+        result.gapWindowCount(),
+        result.delayedCopyCount(),
+        result.undecodedCopyCount(),
+        result.lateCount(),
+        result.expiredCount(),
+        run.listAnswers()
+            .filter(answer -> answer.outcome() == Outcome.EXPIRED)
+            .filter(
+                answer ->
+                    answer.windowStartMs()
+                            - counted.getOrDefault(answer.id(), answer).windowStartMs()
+                        > 1_000L * HASH_EXPIRY_SECONDS - MAX_CLOCK_OFFSET_MS)
+            .count());
   }
 
   private Result execute() throws IOException {
@@ -132,7 +155,8 @@ public final class RelayPairRun {
             .count(),
         listAnswers().filter(answer -> answer.recordCount() == 0).count(),
         listAnswers().filter(answer -> answer.outcome() == Outcome.LATE).count(),
-        listAnswers().filter(answer -> answer.outcome() == Outcome.EXPIRED).count());
+        listAnswers().filter(answer -> answer.outcome() == Outcome.EXPIRED).count(),
+        0);
   }
 
   /** Each round overlaps a random subset of the faults. */
@@ -191,6 +215,8 @@ public final class RelayPairRun {
     int socketCapacity = relay.socket.size();
     runTraffic(10);
     isIdle = true;
+    // A clock that is ahead would close the windows of the copies, which would be late.
+    relays.getLast().clockOffsetMs = 0;
     runTraffic(HASH_EXPIRY_SECONDS);
     isIdle = false;
     runTraffic(10);

@@ -46,7 +46,7 @@ class ClusterSimulationTest {
 
   @Test
   void countsSflowOnceWhereLeasesDecide() throws IOException {
-    assertThat(RelayPairRun.runLeaseSeed(1).expiredCount()).isPositive();
+    assertThat(RelayPairRun.runLeaseSeed(1).expiredCopyCount()).isPositive();
   }
 
   @Test
