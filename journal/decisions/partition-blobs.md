@@ -68,6 +68,8 @@ That is 75 ms on each node at a million hosts, or 0.4% of the cluster's cores, a
 
 - **Fewer data fragments while a site is down**, instead of whole copies. With 16 of 24 analyzers, four data fragments save disk writes, but send twice the blob to the other site, where the tree sends it once. Only calculated.
 - **Renewing a reducer's lease by its remaining time.** A change of the members ends all leases without changing their time, so a commit would have been refused for 30 s. The reducer now asks the log.
+- **Sending only a fragment to a node that collects fragments.** After a failed dispersal, a majority may have one whole copy and too few fragments, and the holder of that copy has a fragment too. The checkpoint was then unreadable.
+  The answer now states that the whole blob exists, and its holder is asked again after all other peers.
 - **Copying the input at the start of an attempt** left segments of an uncommitted window after every attempt. The copies now wait for the attempt's first commit, or for the window's step.
 
 ## What stands in the way

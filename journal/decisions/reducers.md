@@ -62,6 +62,14 @@ all of them were excluded, and the limit of half the members then readmitted som
 
 The cover also counts a member once that many accuse. Otherwise one reset of its connections would look like a repeated failure.
 
+**A greedy cover can exceed half of the members, although a majority is connected.** With a minority cut from random peers, one of 160 simulated runs on 4 to 15 analyzers never published again: it needed
+five exclusions of nine, the limit evicted the oldest, and five attempts repeated in a cycle. Without reducers, that run was 20 s late. The limit is now three quarters once it has been exceeded twice without a commit. In 200 further runs on 7 to 15
+analyzers, the longest delay was then 35 s. A minimum cover would keep more owners, but takes exponential time on the leader's event loop, and was not built. One run of the 40 before these was 60 s late, because the
+cover kept a localizer that could not store on a majority, and its timeout had grown with each attempt.
+
+**An idle window left a request open.** Its commit does not wait for the reducers' blobs, and a reducer forgot the request for its receipt at the commit. The localizer kept the whole step for that call, counted the reducer
+as lagging, and reported it when the request timed out after 300 s. Both sides now end a window's requests at its commit.
+
 **Lossy links between sites hurt more.** A round ends with the slowest of many connections, and there are more rounds. With 10% of the packets dropped, the backlog is still published. With 30%, four seeds left 6 to 21 windows
 unpublished, where at least three of them leave at most 2 without reducers. It is listed under known-32. Without reducers, the share of delayed seeds is unchanged: 6 of 60 left more than
 2 windows unpublished at 9c814a26, and 4 of 40 at 367c65ff. The worst left 31 against 8, after members had dropped out of the control log.

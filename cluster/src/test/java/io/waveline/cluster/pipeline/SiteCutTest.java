@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.common.Windows;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -56,6 +58,43 @@ class SiteCutTest {
         .extracting(TestSender::getOutcomeCounts)
         .containsOnly(Map.of(ACKED, WINDOW_COUNT * RACK_COUNT));
     cluster.assertOfflineDigests(leaderId, WINDOW_COUNT);
+  }
+
+  /**
+   * Nodes 0, 2, 3, 4 and 7 are a connected majority. A greedy cover of the cut pairs has five nodes,
+   * which is more than half.
+   */
+  @Test
+  void publishesWhileFourNodesAreCutFromDifferentPeers() {
+    PipelineCluster cluster = PipelineCluster.startWithSeed(116, NODE_COUNT);
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(0, 2);
+    cluster.waitUntil(sender::isResolved);
+    new TreeMap<>(
+            Map.of(
+                1, List.of(2, 3, 4, 5, 6, 7, 8),
+                5, List.of(2, 3, 6, 7, 8),
+                6, List.of(3, 4),
+                8, List.of(4, 7)))
+        .forEach(
+            (id, peerIds) ->
+                cluster
+                    .simulation
+                    .getNetwork()
+                    .partition(
+                        List.of(PipelineCluster.getHost(id)),
+                        peerIds.stream().map(PipelineCluster::getHost).toList()));
+
+    for (int window = 2; window < WINDOW_COUNT; window++) {
+      sender.sendWindows(window, window + 1);
+      cluster.simulation.runFor(Windows.LENGTH_MS);
+      assertThat(cluster.getAnalyzer(0).getState().getNextWindowStartMs())
+          .as("after window %d", window)
+          .isGreaterThanOrEqualTo(getWindowStartMs(window + 1) - 30_000);
+    }
+
+    cluster.waitUntil(sender::isResolved);
+    cluster.assertOfflineDigests(0, WINDOW_COUNT);
   }
 
   /** Nodes 1 and 4 share a zone, and either may be the one that the leader pings. */

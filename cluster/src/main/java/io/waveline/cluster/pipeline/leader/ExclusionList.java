@@ -20,7 +20,8 @@ import java.util.stream.Collectors;
  * The members that answer the leader but get no role for a while. Those that compute slowly are at
  * most half of the live members. Zones that are cut off from others get no role if another has a
  * member left. Of the rest, at most half are excluded because they dropped out recently. Of those
- * that remain, peers can have half excluded, and senders three quarters.
+ * that remain, peers can have half excluded. Senders can have three quarters, and so can failed
+ * connections once half has not sufficed.
  */
 final class ExclusionList {
   private static final long FIRST_EXCLUSION_MS = 60_000;
@@ -52,9 +53,14 @@ final class ExclusionList {
   /** Without congestion, a reset connection does not explain failures in two attempts in a row. */
   private boolean hasFailureSinceCommit;
 
+  /** Whether failed connections have called for more exclusions than the limit allowed. */
+  private boolean hasExceededLimitSinceCommit;
+
   private Set<Integer> slowIds = Set.of();
   private Set<Integer> cutOffIds = Set.of();
-  private final Set<Integer> unreachableForSenderIds = new HashSet<>();
+
+  /** The extended limit applies while any of these members is excluded. */
+  private final Set<Integer> extendedLimitIds = new HashSet<>();
 
   /** The members that are slow, cut off or dropped out recently. */
   private Set<Integer> ineligibleIds = Set.of();
@@ -137,6 +143,7 @@ final class ExclusionList {
   /** A commit shows that no suspect blocks the windows. */
   void recordCommit() {
     hasFailureSinceCommit = false;
+    hasExceededLimitSinceCommit = false;
     reportsBySuspicion.clear();
   }
 
@@ -172,6 +179,13 @@ final class ExclusionList {
       }
     }
     hasFailureSinceCommit |= !failedIds.isEmpty();
+    // A greedy cover can exceed half although a majority is connected. Evicting would then cycle.
+    if (!isCongested && !failedIds.isEmpty() && endTimesMs.size() > liveNodes.size() / 2) {
+      if (hasExceededLimitSinceCommit) {
+        extendedLimitIds.addAll(failedIds);
+      }
+      hasExceededLimitSinceCommit = true;
+    }
     List<Integer> stalledIds = selectLiveIds(suspicions, Cause.STALLED);
     stalledIds.forEach(memberId -> exclude(memberId, nowMs));
     evictBeyondLimit();
@@ -179,9 +193,9 @@ final class ExclusionList {
     List<Integer> unreachableIds = selectLiveIds(suspicions, Cause.UNREACHABLE_FOR_SENDER);
     long addedCount = unreachableIds.stream().filter(id -> !endTimesMs.containsKey(id)).count();
     boolean helpsSender =
-        !unreachableIds.isEmpty() && endTimesMs.size() + addedCount <= getSenderLimit();
+        !unreachableIds.isEmpty() && endTimesMs.size() + addedCount <= getExtendedLimit();
     if (helpsSender) {
-      unreachableForSenderIds.addAll(unreachableIds);
+      extendedLimitIds.addAll(unreachableIds);
       unreachableIds.forEach(memberId -> exclude(memberId, nowMs));
     }
     return helpsSender || !failedIds.isEmpty() || !stalledIds.isEmpty();
@@ -226,15 +240,15 @@ final class ExclusionList {
 
   /** Evicts the oldest, so that repeated failures try different sets of members. */
   private void evictBeyondLimit() {
-    unreachableForSenderIds.retainAll(endTimesMs.keySet());
-    int limit = unreachableForSenderIds.isEmpty() ? liveNodes.size() / 2 : getSenderLimit();
+    extendedLimitIds.retainAll(endTimesMs.keySet());
+    int limit = extendedLimitIds.isEmpty() ? liveNodes.size() / 2 : getExtendedLimit();
     while (endTimesMs.size() > limit) {
       endTimesMs.pollFirstEntry();
     }
   }
 
   /** Senders in two of three sites may have only the third in common. */
-  private int getSenderLimit() {
+  private int getExtendedLimit() {
     return liveNodes.size() * 3 / 4;
   }
 }
