@@ -61,8 +61,8 @@ class SiteCutTest {
   }
 
   /**
-   * Nodes 0, 2, 3, 4 and 7 are a connected majority. A greedy cover of the cut pairs has five nodes,
-   * which is more than half.
+   * Nodes 0, 2, 3, 4 and 7 are a connected majority. A greedy cover of the cut pairs has five
+   * nodes, which is more than half.
    */
   @Test
   void publishesWhileFourNodesAreCutFromDifferentPeers() {
