@@ -18,6 +18,7 @@ import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -82,6 +83,9 @@ public final class Siblings {
   private static final int SIBLING_COST = 100;
   private static final int OVERLAP_COST = 4;
 
+  /** It is never modified. */
+  private static final float[] NO_COUNTS = new float[Cells.COUNT];
+
   private final Watchlist watchlist;
   private final Observation observation;
   private final Topology topology;
@@ -102,19 +106,20 @@ public final class Siblings {
   /**
    * By {@link #getOverlapKey}: what each selected cause without an alarm explains on a candidate.
    */
-  private final Long2ObjectOpenHashMap<List<Overlap>> overlaps = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Overlaps> overlaps = new Long2ObjectOpenHashMap<>();
+
+  /** The causes of {@link #overlaps}, by their indexes there. */
+  private final List<SelectedCause> selectedCauses = new ArrayList<>();
+
+  private final Int2IntOpenHashMap causeIndexByLink = new Int2IntOpenHashMap();
 
   /** Of the selected causes on core links that have no alarm. */
   private final Int2ObjectOpenHashMap<ImpairmentProfile> profileByLink =
       new Int2ObjectOpenHashMap<>();
 
-  /**
-   * The outliers of another link that a cause explains.
-   *
-   * @param highestRates by first band: the result of {@link #getHighestRate} for the cause
-   * @param counts by cell
-   */
-  private record Overlap(int causeLink, double[] highestRates, float[] counts) {}
+  /** {@code highestRates} has the result of {@link #getHighestRate} for each first band. */
+  @SuppressWarnings("ArrayRecordComponent") // Causes are never compared.
+  private record SelectedCause(int link, double[] highestRates) {}
 
   /** The links of a switch, in the directions that {@link #listSiblings} gives them. */
   private record SwitchSide(int device, int end, int neighborTier) {}
@@ -193,13 +198,16 @@ public final class Siblings {
       WindowEvidence cause = causes.get(index);
       double[] highestRates = new double[BAND_COUNT];
       Arrays.setAll(highestRates, band -> getHighestRate(cause, band));
+      int causeIndex = index;
+      selectedCauses.add(new SelectedCause(cause.link, highestRates));
+      causeIndexByLink.put(cause.link, causeIndex);
       countsByCause
           .get(index)
           .forEach(
               (link, counts) ->
                   overlaps
-                      .computeIfAbsent(getOverlapKey(link, cause.link), _ -> new ArrayList<>())
-                      .add(new Overlap(cause.link, highestRates, counts)));
+                      .computeIfAbsent(getOverlapKey(link, cause.link), _ -> new Overlaps())
+                      .addCause(causeIndex, counts));
     }
   }
 
@@ -224,17 +232,29 @@ public final class Siblings {
     long cost = 0;
     for (int group : listGroups(topology, link).toArray()) {
       for (int sibling : listSiblings(topology, link, group)) {
-        cost += SIBLING_COST + (long) OVERLAP_COST * listOverlaps(sibling >> 1, link).size();
+        cost +=
+            SIBLING_COST + (long) OVERLAP_COST * getOverlaps(sibling >> 1, link).getCauseCount();
       }
     }
     return cost;
   }
 
   /** Returns what the causes between the tiers of {@code causeLink} explain on {@code link}. */
-  private List<Overlap> listOverlaps(int link, int causeLink) {
+  private Overlaps getOverlaps(int link, int causeLink) {
     return evidenceByLink.containsKey(link)
-        ? overlaps.getOrDefault(getOverlapKey(link, causeLink), List.of())
-        : List.of();
+        ? overlaps.getOrDefault(getOverlapKey(link, causeLink), Overlaps.NONE)
+        : Overlaps.NONE;
+  }
+
+  /** Returns the indexes of the causes among {@code links}. */
+  private BitSet findCauses(IntSet links) {
+    BitSet indexes = new BitSet();
+    for (int link : links.toIntArray()) {
+      if (causeIndexByLink.containsKey(link)) {
+        indexes.set(causeIndexByLink.get(link));
+      }
+    }
+    return indexes;
   }
 
   /** Returns whether a switch of the core link {@code link} has another cause in the same tier. */
@@ -355,7 +375,7 @@ public final class Siblings {
     int pattern = candidate.getPattern();
     int firstBand = findFirstBand(candidate.getEpisode(), pattern);
     float[] increments = new float[directedLinks.length];
-    float[] noCounts = new float[Cells.COUNT];
+
     SiblingRow row = new SiblingRow();
     BitSet testedIndexes = new BitSet();
     for (int index = 0; index < increments.length; index++) {
@@ -364,7 +384,7 @@ public final class Siblings {
       if (end.isPresent() && isCompared(candidate.getLink(), link)) {
         row.readLink(link);
         SiblingExcess excess =
-            subtractSwitchRate(link, end.getAsInt(), shared.getOrDefault(link, noCounts));
+            subtractSwitchRate(link, end.getAsInt(), shared.getOrDefault(link, NO_COUNTS));
         float sum = candidate.getEpisode().siblings.getSum(group, index);
         // The switch's rate can include a cause of the group, so the sum never favors health.
         increments[index] =
@@ -377,6 +397,7 @@ public final class Siblings {
         }
       }
     }
+    BitSet groupCauses = findCauses(links);
     for (int index = 0; index < increments.length; index++) {
       if (testedIndexes.get(index)) {
         continue;
@@ -389,7 +410,8 @@ public final class Siblings {
       } else if (isCompared(candidate.getLink(), link)) {
         row.readLink(link);
         SiblingExcess excess =
-            splitExcess(evidence, link, row, links, shared.getOrDefault(link, noCounts), firstBand);
+            splitExcess(
+                evidence, link, row, groupCauses, shared.getOrDefault(link, NO_COUNTS), firstBand);
         increments[index] =
             testSibling(evidence, pattern, firstBand, directedLinks[index], row, excess);
         if (links.contains(link)) {
@@ -412,7 +434,7 @@ public final class Siblings {
             index ->
                 sharesMostOutliers(
                     directedLinks[index] >> 1,
-                    shared.getOrDefault(directedLinks[index] >> 1, noCounts),
+                    shared.getOrDefault(directedLinks[index] >> 1, NO_COUNTS),
                     firstBand));
   }
 
@@ -526,7 +548,7 @@ public final class Siblings {
 
   /**
    * Splits the outliers of the sibling {@code link}. If it is a cause itself, the flows that it
-   * shares with the other causes in {@code groupLinks} count as slow; otherwise they say nothing
+   * shares with the other causes in {@code groupCauses} count as slow; otherwise they say nothing
    * about it.
    *
    * @param shared by cell: the sibling's outliers that the candidate explains
@@ -535,23 +557,28 @@ public final class Siblings {
       WindowEvidence evidence,
       int link,
       SiblingRow row,
-      IntSet groupLinks,
+      BitSet groupCauses,
       float[] shared,
       int firstBand) {
     float[] own = countOwnExcess(link, row, shared, firstBand);
+    Overlaps linkOverlaps = getOverlaps(link, evidence.link);
+    if (linkOverlaps.getCauseCount() == 0) {
+      return new SiblingExcess(own, shared, NO_COUNTS);
+    }
     float[] others = new float[Cells.COUNT];
     float[] covered = new float[Cells.COUNT];
-    List<Overlap> linkOverlaps = listOverlaps(link, evidence.link);
-    double rate = linkOverlaps.isEmpty() ? 0 : getHighestRate(evidence, firstBand);
-    for (Overlap overlap : linkOverlaps) {
-      if (overlap.causeLink != link && groupLinks.contains(overlap.causeLink)) {
-        double rateRatio = Math.min(1, rate / Math.max(1e-9, overlap.highestRates[firstBand]));
-        for (int cell = 0; cell < others.length; cell++) {
-          others[cell] += overlap.counts[cell];
-          covered[cell] += (float) (COVERED_FACTOR * rateRatio * overlap.counts[cell]);
-        }
-      }
-    }
+    double rate = getHighestRate(evidence, firstBand);
+    linkOverlaps.forEachCount(
+        groupCauses,
+        firstBand,
+        (causeIndex, cell, count) -> {
+          SelectedCause cause = selectedCauses.get(causeIndex);
+          if (cause.link != link) {
+            double rateRatio = Math.min(1, rate / Math.max(1e-9, cause.highestRates[firstBand]));
+            others[cell] += count;
+            covered[cell] += (float) (COVERED_FACTOR * rateRatio * count);
+          }
+        });
     double balance = 0;
     for (int cell = 0; cell < own.length; cell++) {
       balance += cell % BAND_COUNT < firstBand ? 0 : own[cell] - MIN_OWN_SHARE * others[cell];
@@ -562,7 +589,7 @@ public final class Siblings {
     for (int cell = 0; cell < own.length; cell++) {
       own[cell] += others[cell];
     }
-    return new SiblingExcess(own, shared, new float[Cells.COUNT]);
+    return new SiblingExcess(own, shared, NO_COUNTS);
   }
 
   /**
@@ -590,7 +617,7 @@ public final class Siblings {
               / Math.max(1, sums.exposures[cell] - ownShare * exposure);
       own[cell] = (float) (outlierCount - exposure * switchRate - shared[cell]);
     }
-    return new SiblingExcess(own, shared, new float[Cells.COUNT]);
+    return new SiblingExcess(own, shared, NO_COUNTS);
   }
 
   private SwitchCounts sumCounts(int[] directedLinks) {
