@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -16,7 +16,7 @@ import java.util.TreeMap;
 public final class PartitionBundle {
   private static final int MAX_HEADER_BYTES = 10;
 
-  private final SortedMap<Integer, List<byte[]>> messagesByPartition = new TreeMap<>();
+  private final NavigableMap<Integer, List<byte[]>> messagesByPartition = new TreeMap<>();
 
   public PartitionBundle addMessage(int partition, byte[] message) {
     messagesByPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(message);
@@ -41,19 +41,19 @@ public final class PartitionBundle {
     return selected;
   }
 
-  public SortedMap<Integer, List<byte[]>> getMessages() {
+  public NavigableMap<Integer, List<byte[]>> getMessages() {
     return messagesByPartition;
   }
 
-  public SortedMap<Integer, byte[]> getFirstMessages() {
-    SortedMap<Integer, byte[]> firstMessages = new TreeMap<>();
+  public NavigableMap<Integer, byte[]> getFirstMessages() {
+    NavigableMap<Integer, byte[]> firstMessages = new TreeMap<>();
     messagesByPartition.forEach(
         (partition, messages) -> firstMessages.put(partition, messages.getFirst()));
     return firstMessages;
   }
 
-  public SortedMap<Integer, List<byte[]>> getMessagesAfterFirst() {
-    SortedMap<Integer, List<byte[]>> remainders = new TreeMap<>(messagesByPartition);
+  public NavigableMap<Integer, List<byte[]>> getMessagesAfterFirst() {
+    NavigableMap<Integer, List<byte[]>> remainders = new TreeMap<>(messagesByPartition);
     remainders.replaceAll((_, messages) -> messages.subList(1, messages.size()));
     return remainders;
   }
