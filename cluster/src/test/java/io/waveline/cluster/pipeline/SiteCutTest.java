@@ -6,6 +6,7 @@ import static io.waveline.protocol.Frame.Outcome.ACKED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -85,16 +86,29 @@ class SiteCutTest {
                         List.of(PipelineCluster.getHost(id)),
                         peerIds.stream().map(PipelineCluster::getHost).toList()));
 
-    for (int window = 2; window < WINDOW_COUNT; window++) {
-      sender.sendWindows(window, window + 1);
-      cluster.simulation.runFor(Windows.LENGTH_MS);
-      assertThat(cluster.getAnalyzer(0).getState().getNextWindowStartMs())
-          .as("after window %d", window)
-          .isGreaterThanOrEqualTo(getWindowStartMs(window + 1) - 30_000);
-    }
+    assertDelayStaysWithin30Seconds(cluster, sender);
 
     cluster.waitUntil(sender::isResolved);
     cluster.assertOfflineDigests(0, WINDOW_COUNT);
+  }
+
+  /** Nodes 0, 1 and 3 are a connected majority, but node 4 becomes the localizer. */
+  @Test
+  @ExpectedFailure(bug = "blocked-localizer", message = "delay after window")
+  void replacesALocalizerThatReachesNoLiveMajoritySoon() {
+    PipelineCluster cluster = PipelineCluster.startWithSeed(15, 5);
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(0, 2);
+    cluster.simulation.runFor(2 * Windows.LENGTH_MS);
+    for (int[] ids : new int[][] {{1, 4}, {3, 4}, {0, 2}, {2, 3}}) {
+      cluster
+          .simulation
+          .getNetwork()
+          .block(
+              List.of(PipelineCluster.getHost(ids[0])), List.of(PipelineCluster.getHost(ids[1])));
+    }
+
+    assertDelayStaysWithin30Seconds(cluster, sender);
   }
 
   /** Nodes 1 and 4 share a zone, and either may be the one that the leader pings. */
@@ -122,6 +136,17 @@ class SiteCutTest {
     cluster.simulation.runFor(Windows.LENGTH_MS);
 
     assertThat(sender.getOutcomeCounts()).isEqualTo(Map.of(ACKED, RACK_COUNT));
+  }
+
+  /** Sends the windows from the third on in real time. */
+  private static void assertDelayStaysWithin30Seconds(PipelineCluster cluster, TestSender sender) {
+    for (int window = 2; window < WINDOW_COUNT; window++) {
+      sender.sendWindows(window, window + 1);
+      cluster.simulation.runFor(Windows.LENGTH_MS);
+      assertThat(cluster.getAnalyzer(0).getState().getNextWindowStartMs())
+          .as("delay after window %d", window)
+          .isGreaterThanOrEqualTo(getWindowStartMs(window + 1) - 30_000);
+    }
   }
 
   static List<String> listHosts(int site) {
