@@ -9,7 +9,7 @@
 | known-58 | `SlowMachineTest.slowOwnerAddsAtMostTwoSeconds` | The simulated delay that an owner at a quarter of its speed adds | 2 s | 10 s |
 
 The first two were replaced when the step got [partitions](partition-frame.md), since their two pods were one partition. They now count the same bytes by role on 32 pods in four regions,
-and divide only the partitions' bytes among the analyzers. The bounds are unchanged.
+and divide only the partitions' bytes among the analyzers. The bounds are unchanged. [Larger fabrics](localizer-critical-path.md#what-did-not-work) did not make them pass.
 
 The first two show the [measured cause](where-the-time-goes.md), which is that further analyzers do not shorten the localizer's part. They would not notice a localizer that merely became three times as fast.
 They do not cover the 17 analyzers that fall behind, nor does the third cover the comparison with nfcapd. Both are CPU time for each record.
