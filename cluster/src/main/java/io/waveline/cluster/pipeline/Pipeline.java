@@ -222,6 +222,9 @@ public final class Pipeline {
     leader.setCongested(zoneMonitor.isCongested());
     leader.setUsesWitnesses(zoneMonitor.mayBeCongested());
     channel.setCongested(zoneMonitor.mayBeCongested());
+    if (state.getLogVersion() >= PipelineChannel.MIN_HEDGING_LOG_VERSION) {
+      channel.setHedgedPeerIds(zoneMonitor.findMembersBehindLossyLinks());
+    }
     services.segments().setUnreachableZones(zoneMonitor.listUnreachableZones());
     services.membership().getLeaderId().ifPresent(this::reportProblems);
     leader.advance(NodeServices.TICK_MS);

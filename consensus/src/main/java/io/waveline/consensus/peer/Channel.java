@@ -8,6 +8,9 @@ public enum Channel {
   CONTROL(8 << 20),
   BLOB(128 << 20),
   PIPELINE(128 << 20),
+  /** These two carry copies of small pipeline messages while a link drops packets. */
+  FIRST_HEDGE(1 << 20),
+  SECOND_HEDGE(1 << 20),
   SEGMENT(256 << 20),
   /** Indexes, which a commit waits for, apart from the segments, which it does not. */
   INDEX(64 << 20),
@@ -19,6 +22,11 @@ public enum Channel {
 
   Channel(int maxQueuedBytes) {
     this.maxQueuedBytes = maxQueuedBytes;
+  }
+
+  /** Returns whether nothing is lost with a connection, whose failure then counts against no peer. */
+  boolean isRedundant() {
+    return this == FIRST_HEDGE || this == SECOND_HEDGE;
   }
 
   static Channel readFrom(BinaryReader reader) {

@@ -54,6 +54,7 @@ public final class PeerMessenger {
   private final Map<Channel, IntConsumer> failureListeners = new EnumMap<>(Channel.class);
   private final Map<Integer, Endpoint> addresses = new HashMap<>();
   private final Map<Integer, Long> lastFailureMs = new HashMap<>();
+  private final Map<Integer, Long> lastAnswerMs = new HashMap<>();
   private final Set<LinkKey> failedLinks = new HashSet<>();
   private final Set<Integer> reversedPeerIds = new HashSet<>();
   private final Map<LinkKey, OutboundLink> outboundLinks = new LinkedHashMap<>();
@@ -181,6 +182,12 @@ public final class PeerMessenger {
     return !failedLinks.isEmpty()
         && Arrays.stream(Channel.values())
             .anyMatch(channel -> failedLinks.contains(new LinkKey(peerId, channel)));
+  }
+
+  /** Returns whether the peer has answered on any channel within the last {@code periodMs}. */
+  public boolean hasAnsweredWithin(int peerId, long periodMs) {
+    Long answerMs = lastAnswerMs.get(peerId);
+    return answerMs != null && loop.getMonotonicMs() - answerMs < periodMs;
   }
 
   /** Returns whether the peer had to open the latest connection to it, and none failed since. */
@@ -318,6 +325,7 @@ public final class PeerMessenger {
     return new OutboundLink.Observer() {
       @Override
       public void onAnswer() {
+        lastAnswerMs.put(key.peerId(), loop.getMonotonicMs());
         lastFailureMs.remove(key.peerId());
         failedLinks.remove(key);
       }
@@ -345,7 +353,7 @@ public final class PeerMessenger {
       @Override
       public void onClosed(boolean failed) {
         outboundLinks.remove(key);
-        if (failed && (key.channel() != Channel.PROBE || !usesReversedConnections(key.peerId()))) {
+        if (failed && !key.channel().isRedundant() && (key.channel() != Channel.PROBE || !usesReversedConnections(key.peerId()))) {
           reversedPeerIds.remove(key.peerId());
           lastFailureMs.put(key.peerId(), loop.getMonotonicMs());
           failedLinks.add(key);

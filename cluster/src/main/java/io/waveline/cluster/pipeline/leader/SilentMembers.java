@@ -8,13 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * Tells a failed member from one that is silent because the links between sites are congested.
  * Moving the shards of the latter would add traffic, and so silence others.
  *
  * <p>During congestion each member is pinged by witnesses in its own site. A silent member keeps
- * its roles only while one of its witnesses is live and none has reported it as unreachable. See
+ * its roles only while it or one of its witnesses answers the leader on some channel, and no witness has reported it as unreachable. See
  * journal/bugs/saturated-site-links.md.
  */
 final class SilentMembers {
@@ -26,13 +27,21 @@ final class SilentMembers {
 
   private static final int WITNESS_COUNT = 2;
 
+  /** Shorter than the timeout of the liveness view, so that it does not delay a site's failover. */
+  static final long ANSWER_LIFETIME_MS = 2_500;
+
   private record Contact(LiveMember member, long timeMs) {}
 
   private final Map<Integer, Contact> contactsById = new TreeMap<>();
   private final Map<Integer, Long> reportTimesMs = new HashMap<>();
 
-  /** Returns {@code live}, and if {@code isCongested} also the members in their grace period. */
-  List<LiveMember> updateMembers(List<LiveMember> live, boolean isCongested, long nowMs) {
+  /**
+   * Returns {@code live}, and if {@code isCongested} also the members in their grace period.
+   *
+   * @param hasAnswered accepts the members that answered within {@link #ANSWER_LIFETIME_MS}
+   */
+  List<LiveMember> updateMembers(
+      List<LiveMember> live, IntPredicate hasAnswered, boolean isCongested, long nowMs) {
     reportTimesMs.values().removeIf(timeMs -> nowMs - timeMs >= REPORT_LIFETIME_MS);
     contactsById
         .values()
@@ -44,6 +53,12 @@ final class SilentMembers {
     Set<Integer> witnessedIds = new HashSet<>();
     for (LiveMember witness : live) {
       witnessedIds.addAll(targetIdsByWitness.getOrDefault(witness.member().id(), List.of()));
+    }
+    for (int id : contactsById.keySet()) {
+      if (hasAnswered.test(id)) {
+        witnessedIds.add(id);
+        witnessedIds.addAll(targetIdsByWitness.getOrDefault(id, List.of()));
+      }
     }
     witnessedIds.removeAll(reportTimesMs.keySet());
     contactsById.keySet().retainAll(witnessedIds);

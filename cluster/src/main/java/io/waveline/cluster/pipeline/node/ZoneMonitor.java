@@ -5,7 +5,9 @@ import io.waveline.consensus.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Finds the zones of which this node reaches no member, by pinging one member of each. */
 public final class ZoneMonitor {
@@ -76,6 +78,20 @@ public final class ZoneMonitor {
    */
   public boolean mayBeCongested() {
     return isCongested() || followsElection();
+  }
+
+  /** Returns the members of the other sites whose links have recently dropped a packet. */
+  public Set<Integer> findMembersBehindLossyLinks() {
+    return services.membership().getMembers().stream()
+        .filter(
+            member -> {
+              Zone zone = zones.get(member.zone());
+              return zone != null
+                  && zone.roundTrips.isRemote()
+                  && (isCongested() || zone.roundTrips.hasDelayedPing());
+            })
+        .map(Member::id)
+        .collect(Collectors.toSet());
   }
 
   private boolean followsElection() {

@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline.protocol;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,22 +9,28 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes each request of this node's parent once and in order, even if the parent repeats it on a
- * new connection. An answer is kept until a later request shows that the parent has it.
+ * Executes each request of this node's parent once and in order, even if the parent repeats it on
+ * other connections. An answer is kept until a later request shows that the parent has it.
  */
 final class AnswerCache {
   private static final class Entry {
-    Consumer<Optional<byte[]>> responder;
+    final List<Consumer<Optional<byte[]>>> responders = new ArrayList<>();
     byte @Nullable [] answer;
 
     Entry(Consumer<Optional<byte[]>> responder) {
-      this.responder = responder;
+      responders.add(responder);
     }
   }
 
   private final Map<Long, Entry> entriesBySequence = new HashMap<>();
   private long attempt;
   private long lastSequence;
+
+  /** Returns whether the request has overtaken one of {@code openSequences}, which must run first. */
+  boolean lacksPredecessor(long requestAttempt, long sequence, List<Long> openSequences) {
+    long receivedSequence = requestAttempt > attempt ? 0 : lastSequence;
+    return openSequences.stream().anyMatch(open -> open > receivedSequence && open < sequence);
+  }
 
   /**
    * Calls {@code executor} unless the request is a copy.
@@ -53,10 +60,11 @@ final class AnswerCache {
           answer -> {
             answer.ifPresentOrElse(
                 bytes -> entry.answer = bytes, () -> entriesBySequence.remove(sequence, entry));
-            entry.responder.accept(answer);
+            entry.responders.forEach(waiting -> waiting.accept(answer));
+ entry.responders.clear();
           });
     } else if (known.answer == null) {
-      known.responder = responder;
+      known.responders.add(responder);
     } else {
       responder.accept(Optional.of(known.answer));
     }

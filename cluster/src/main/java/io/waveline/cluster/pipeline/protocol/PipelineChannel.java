@@ -18,6 +18,9 @@ import java.util.function.Consumer;
 
 /** Encodes and decodes the data path's messages between analyzers. */
 public final class PipelineChannel {
+  /** A process of an earlier version does not know {@link #HEDGE_CHANNELS}. */
+  public static final int MIN_HEDGING_LOG_VERSION = 16;
+
   private static final int VERSION = 1;
   private static final int TREE_REQUEST = 1;
   private static final int KEEP_ALIVE = 2;
@@ -28,11 +31,18 @@ public final class PipelineChannel {
   private static final int STEP_FAILURE = 7;
   private static final int WITNESS_REQUEST = 8;
   private static final int UNREACHABLE_MEMBER = 9;
+  private static final int HEDGED_REQUEST = 10;
 
   /** A last resort: dead connections and slow members are detected much sooner. */
   private static final long REQUEST_TIMEOUT_MS = 300_000;
 
   private static final int MAX_RETRY_COUNT = 3;
+
+  private static final List<Channel> HEDGE_CHANNELS =
+      List.of(Channel.FIRST_HEDGE, Channel.SECOND_HEDGE);
+
+  /** Copies of larger requests and answers would add much load to a link that is already full. */
+  private static final int MAX_HEDGED_BYTES = 32 << 10;
 
   /** Receives the decoded messages. */
   public interface Receiver {
@@ -56,6 +66,7 @@ public final class PipelineChannel {
   private final PeerMessenger messenger;
   private final Map<Integer, AnswerCache> answersByRequesterId = new HashMap<>();
   private final Map<Integer, Set<Long>> openSequencesByChild = new HashMap<>();
+  private Set<Integer> hedgedPeerIds = Set.of();
   private long lastSequence;
   private boolean isCongested;
 
@@ -64,7 +75,9 @@ public final class PipelineChannel {
   }
 
   public void start(Receiver receiver) {
-    messenger.setHandler(Channel.PIPELINE, message -> dispatchMessage(message, receiver));
+    Consumer<PeerMessage> handler = message -> dispatchMessage(message, receiver);
+    messenger.setHandler(Channel.PIPELINE, handler);
+    HEDGE_CHANNELS.forEach(channel -> messenger.setHandler(channel, handler));
   }
 
   /** During congestion, a replaced connection is no reason for a new attempt. */
@@ -72,54 +85,88 @@ public final class PipelineChannel {
     isCongested = congested;
   }
 
+  /**
+   * Small requests to {@code peerIds} also travel on two further connections, and the first answer
+   * counts. A retransmission timeout of one connection then delays no round.
+   */
+  public void setHedgedPeerIds(Set<Integer> peerIds) {
+    hedgedPeerIds = peerIds;
+  }
+
   /** {@code onAnswer} gets empty if the request failed or was refused. */
   public void sendTreeRequest(
       int childId, TreeRequest request, Consumer<Optional<byte[]>> onAnswer) {
-    long sequence = ++lastSequence;
-    Set<Long> openSequences = openSequencesByChild.computeIfAbsent(childId, _ -> new TreeSet<>());
-    openSequences.add(sequence);
-    transmitTreeRequest(
-        childId,
-        request,
-        sequence,
-        MAX_RETRY_COUNT,
-        answer -> {
-          openSequences.remove(sequence);
-          onAnswer.accept(answer);
-        });
+    OpenRequest open = new OpenRequest(childId, request, onAnswer);
+    open.transmit(MAX_RETRY_COUNT);
+    if (hedgedPeerIds.contains(childId) && request.query().length <= MAX_HEDGED_BYTES) {
+      HEDGE_CHANNELS.forEach(open::hedge);
+    }
   }
 
-  private void transmitTreeRequest(
-      int childId,
-      TreeRequest request,
-      long sequence,
-      int remainingRetryCount,
-      Consumer<Optional<byte[]>> onAnswer) {
-    BinaryWriter header =
-        createHeader(TREE_REQUEST)
-            .writeVarLong(sequence)
-            .writeList(
-                List.copyOf(openSequencesByChild.getOrDefault(childId, Set.of())),
-                (openSequence, writer) -> writer.writeVarLong(openSequence));
-    messenger.sendRequest(
-        childId,
-        Channel.PIPELINE,
-        REQUEST_TIMEOUT_MS,
-        response -> {
-          BinaryReader reader = response.createReader();
-          onAnswer.accept(
-              reader.readBoolean() ? Optional.of(reader.readBytes()) : Optional.empty());
-        },
-        () -> {
-          if (isCongested && remainingRetryCount > 0) {
-            transmitTreeRequest(childId, request, sequence, remainingRetryCount - 1, onAnswer);
-          } else {
-            onAnswer.accept(Optional.empty());
-          }
-        },
-        request.writeHeader(header).toByteArray(),
-        request.query(),
-        request.control().toByteArray());
+  /** A request to the tree or a reducer, until its first answer or its failure. */
+  private final class OpenRequest {
+    private final long sequence = ++lastSequence;
+    private final int childId;
+    private final TreeRequest request;
+    private final Consumer<Optional<byte[]>> onAnswer;
+    private final Set<Long> openSequences;
+
+    OpenRequest(int childId, TreeRequest request, Consumer<Optional<byte[]>> onAnswer) {
+      this.childId = childId;
+      this.request = request;
+      this.onAnswer = onAnswer;
+      openSequences = openSequencesByChild.computeIfAbsent(childId, _ -> new TreeSet<>());
+      openSequences.add(sequence);
+    }
+
+    void transmit(int remainingRetryCount) {
+      sendRequest(
+          Channel.PIPELINE,
+          TREE_REQUEST,
+          this::finishRequest,
+          () -> {
+            if (isCongested && remainingRetryCount > 0 && openSequences.contains(sequence)) {
+              transmit(remainingRetryCount - 1);
+            } else {
+              finishRequest(Optional.empty());
+            }
+          });
+    }
+
+    /** Only the original reports a refusal or a failure. */
+    void hedge(Channel channel) {
+      sendRequest(
+          channel, HEDGED_REQUEST, answer -> answer.ifPresent(_ -> finishRequest(answer)), () -> {});
+    }
+
+    private void sendRequest(
+        Channel channel, int type, Consumer<Optional<byte[]>> onResponse, Runnable onFailure) {
+      BinaryWriter header =
+          createHeader(type)
+              .writeVarLong(sequence)
+              .writeList(
+                  List.copyOf(openSequences),
+                  (openSequence, writer) -> writer.writeVarLong(openSequence));
+      messenger.sendRequest(
+          childId,
+          channel,
+          REQUEST_TIMEOUT_MS,
+          response -> {
+            BinaryReader reader = response.createReader();
+            onResponse.accept(
+                reader.readBoolean() ? Optional.of(reader.readBytes()) : Optional.empty());
+          },
+          onFailure,
+          request.writeHeader(header).toByteArray(),
+          request.query(),
+          request.control().toByteArray());
+    }
+
+    private void finishRequest(Optional<byte[]> answer) {
+      if (openSequences.remove(sequence)) {
+        onAnswer.accept(answer);
+      }
+    }
   }
 
   /** The messenger checks only connections that carry data, which an open request does not. */
@@ -182,18 +229,23 @@ public final class PipelineChannel {
     BinaryReader reader = message.createReader().requireVersion("pipeline message", VERSION);
     int type = reader.readByte();
     switch (type) {
-      case TREE_REQUEST -> {
+      case TREE_REQUEST, HEDGED_REQUEST -> {
         long sequence = reader.readVarLong();
         List<Long> openSequences = reader.readList(BinaryReader::readVarLong);
         TreeRequest request = TreeRequest.readFrom(reader);
-        answersByRequesterId
-            .computeIfAbsent(message.senderId(), _ -> new AnswerCache())
-            .acceptRequest(
-                request.attempt(),
-                sequence,
-                openSequences,
-                answer -> respond(message, answer),
-                responder -> receiver.onTreeRequest(request, responder));
+        AnswerCache answers =
+            answersByRequesterId.computeIfAbsent(message.senderId(), _ -> new AnswerCache());
+        if (type == HEDGED_REQUEST && answers.lacksPredecessor(request.attempt(), sequence, openSequences)) {
+          respond(message, Optional.empty());
+          return;
+        }
+        int maxBytes = type == HEDGED_REQUEST ? MAX_HEDGED_BYTES : Integer.MAX_VALUE;
+        answers.acceptRequest(
+            request.attempt(),
+            sequence,
+            openSequences,
+            answer -> respond(message, answer.filter(bytes -> bytes.length <= maxBytes)),
+            responder -> receiver.onTreeRequest(request, responder));
       }
       case KEEP_ALIVE -> {}
       case HEARTBEAT -> {
