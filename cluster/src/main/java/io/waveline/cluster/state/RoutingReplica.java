@@ -41,6 +41,10 @@ public final class RoutingReplica {
   private final BlobCache<RouteBatch> batches;
   private final BlobCache<RoutingHistory> snapshots;
   private final List<ContextRequest> requests = new ArrayList<>();
+
+  /** The contexts with all routes, which the roles of this node share until their commit. */
+  private final List<CompleteContext> completeContexts = new ArrayList<>();
+
   private final RoutingQueries queries;
   private final FeedRegions feedRegions;
   private final UploadBudget uploadBudget = new UploadBudget(Runtime.getRuntime().maxMemory() / 2);
@@ -62,6 +66,8 @@ public final class RoutingReplica {
 
   private record ContextRequest(
       long attempt, long windowStartMs, long minWatermarkMs, Consumer<WindowContext> callback) {}
+
+  private record CompleteContext(long attempt, WindowInputVersions inputs, WindowContext context) {}
 
   /** A routing history to store as a blob, and the command to propose afterwards. */
   record EncodedSnapshot(byte[] bytes, Command.CompactRoutes command) {}
@@ -143,6 +149,19 @@ public final class RoutingReplica {
    */
   public void loadPartialContext(
       long attempt, long windowStartMs, long minWatermarkMs, Consumer<WindowContext> callback) {
+    for (CompleteContext cached : completeContexts) {
+      if (cached.attempt() == attempt
+          && cached.context().startMs() == windowStartMs
+          && cached.inputs().equals(WindowInputVersions.of(state, windowStartMs))) {
+        loop.execute(
+            () -> {
+              if (!isObsolete(attempt, windowStartMs)) {
+                callback.accept(cached.context());
+              }
+            });
+        return;
+      }
+    }
     requests.add(
         new ContextRequest(
             attempt, windowStartMs, Math.max(windowStartMs, minWatermarkMs), callback));
@@ -221,14 +240,15 @@ public final class RoutingReplica {
     return history.countReplacedRoutes() > MAX_UNTRIMMED_CHANGE_COUNT;
   }
 
-  private boolean isObsolete(ContextRequest request) {
-    return request.attempt() < state.getAttempt()
-        || (request.attempt() == state.getAttempt() && state.isAttemptFenced())
-        || request.windowStartMs() < state.getNextWindowStartMs();
+  private boolean isObsolete(long attempt, long windowStartMs) {
+    return attempt < state.getAttempt()
+        || (attempt == state.getAttempt() && state.isAttemptFenced())
+        || windowStartMs < state.getNextWindowStartMs();
   }
 
   private void startNextJob() {
-    requests.removeIf(this::isObsolete);
+    requests.removeIf(request -> isObsolete(request.attempt(), request.windowStartMs()));
+    completeContexts.removeIf(cached -> isObsolete(cached.attempt(), cached.context().startMs()));
     if (jobRunning || !state.hasTopology()) {
       return;
     }
@@ -308,7 +328,7 @@ public final class RoutingReplica {
   private boolean isSatisfied(ContextRequest request, long watermarkMs) {
     long startMs = request.windowStartMs();
     return request.attempt() == state.getAttempt()
-        && !isObsolete(request)
+        && !isObsolete(request.attempt(), startMs)
         && watermarkMs
             >= Math.min(
                 request.minWatermarkMs(), state.getSettings(startMs).getRoutingToMs(startMs));
@@ -421,6 +441,9 @@ public final class RoutingReplica {
                     request.windowStartMs() == windowStartMs
                         && isSatisfied(request, watermarkMs)
                         && answered.add(request));
+            if (context.hasAllRoutes() && !answered.isEmpty()) {
+              completeContexts.add(new CompleteContext(state.getAttempt(), inputs, context));
+            }
             answered.forEach(request -> request.callback().accept(context));
           }
         });

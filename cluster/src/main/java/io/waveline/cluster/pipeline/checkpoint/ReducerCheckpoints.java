@@ -32,6 +32,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ public final class ReducerCheckpoints {
   }
 
   /**
-   * Passes the state from which {@code partitionIndexes} start the window to {@code onLoaded}.
+   * Passes the state from which {@code partitionIndexes} start the window to {@code onLoaded}, as a supplier that the caller runs in its own task of the compute pool.
    *
    * @param encodedSource from {@link LocalizerCheckpoints#selectSource}
    * @param partitionIndexes at least one. Each partition of {@code layout} has exactly one reducer
@@ -68,7 +69,7 @@ public final class ReducerCheckpoints {
       PartitionLayout layout,
       byte[] encodedSource,
       Set<Integer> partitionIndexes,
-      Consumer<SortedMap<Integer, List<Checkpoint>>> onLoaded) {
+      Consumer<Supplier<SortedMap<Integer, List<Checkpoint>>>> onLoaded) {
     CheckpointSource source =
         CheckpointMessages.parseMessage(CheckpointSource.parser(), encodedSource);
     Window window = getWindow(context.startMs());
@@ -94,7 +95,7 @@ public final class ReducerCheckpoints {
             converted -> selectStates(converted.selectStates(layout), window)),
         input -> {
           window.inputCopies.setContents(input.copies());
-          onLoaded.accept(input.state());
+          onLoaded.accept(input::state);
         });
   }
 
@@ -145,7 +146,7 @@ public final class ReducerCheckpoints {
   }
 
   private void loadPreviousOutput(
-      Window window, Consumer<SortedMap<Integer, List<Checkpoint>>> onLoaded) {
+      Window window, Consumer<Supplier<SortedMap<Integer, List<Checkpoint>>>> onLoaded) {
     Window previous = previousWindow;
     Map<Integer, PartitionState> states = previousStates;
     if (previous == null
@@ -156,12 +157,10 @@ public final class ReducerCheckpoints {
               .formatted(window.partIds.keySet(), window.startMs));
     }
     previous.setNextCopies(window.inputCopies);
-    loader.offload(
-        window.startMs,
+    onLoaded.accept(
         () ->
             window.mapPartitions(
-                index -> Objects.requireNonNull(states.get(index)).decodeCheckpoints()),
-        onLoaded);
+                index -> Objects.requireNonNull(states.get(index)).decodeCheckpoints()));
   }
 
   private Window getWindow(long startMs) {

@@ -6,6 +6,7 @@ import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.RequestControl;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
 import io.waveline.detector.partition.PartitionLayout;
 import io.waveline.detector.partition.Stage;
 import io.waveline.detector.step.PartitionHost;
@@ -74,6 +75,7 @@ final class HostedWindow {
           if (!closed) {
             createHost(context, control);
             awaitAllRoutes(context);
+            prefetchNextContext();
           }
         });
   }
@@ -125,7 +127,7 @@ final class HostedWindow {
                 () ->
                     services
                         .stepFactory()
-                        .createPartitionHost(context, layout, states, services.getParallelism()),
+                        .createPartitionHost(context, layout, states.get(), services.getParallelism()),
                 created -> {
                   host = created;
                   startNextRequest();
@@ -145,6 +147,12 @@ final class HostedWindow {
             startNextRequest();
           });
     }
+  }
+
+  /** In a backlog, neither this reducer nor the workers of its node then wait for that context. */
+  private void prefetchNextContext() {
+    services.loadAttemptContext(
+        attempt, startMs + Windows.LENGTH_MS, NodeServices.ALL_ROUTES, _ -> {});
   }
 
   private boolean hasInputs(RequestControl control) {
