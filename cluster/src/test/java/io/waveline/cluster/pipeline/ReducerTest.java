@@ -166,6 +166,22 @@ class ReducerTest {
     assertThat(stage.getReducersList().getFirst().getDoneMs()).isLessThan(100);
   }
 
+  /** Each task of the compute pool takes 100 ms, so the time counts the tasks that run in series. */
+  @Test
+  void windowOfABacklogTakesAtMostTwelveSerialTasks() {
+    startCluster(3);
+    publishWindows(0, WINDOW_COUNT);
+    cluster.listRunningIds().forEach(id -> cluster.getMachine(id).setComputeLatencyMs(100, 100));
+    sender.sendWindows(WINDOW_COUNT, WINDOW_COUNT + 12);
+    cluster.waitUntil(() -> state.getNextWindowStartMs() > getWindowStartMs(WINDOW_COUNT + 1));
+    long startMs = cluster.simulation.getNowMs();
+
+    cluster.waitUntil(() -> state.getNextWindowStartMs() > getWindowStartMs(WINDOW_COUNT + 11));
+
+    assertThat((cluster.simulation.getNowMs() - startMs) / 10).isLessThan(1_200);
+    assertThat(state.getAttempt()).isEqualTo(firstAttempt);
+  }
+
   private void startCluster(int nodeCount) {
     cluster = new PipelineCluster(nodeCount);
     sender = cluster.startSender();

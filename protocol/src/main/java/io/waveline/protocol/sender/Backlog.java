@@ -1,7 +1,9 @@
 package io.waveline.protocol.sender;
 
+import io.waveline.runtime.Connection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Counts, by window, the batches without an outcome and those of them without a receipt. */
 final class Backlog {
@@ -12,6 +14,10 @@ final class Backlog {
     final MessageBatch batch;
     final long submittedMs;
     int overdueCheckCount;
+
+    /** The one of {@link BatchConnections} that it was last sent on, or null for the session's. */
+    @Nullable Connection connection;
+
     private boolean hasReceipt;
 
     private Request(long id, MessageBatch batch, long submittedMs) {

@@ -9,6 +9,7 @@ import io.waveline.protocol.Frame.Outcome;
 import io.waveline.protocol.Placement;
 import io.waveline.protocol.SkippedSpan;
 import io.waveline.protocol.sender.Backlog.Request;
+import io.waveline.runtime.Connection;
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -130,14 +131,19 @@ final class Dispatcher {
     Frame.Status status = session.getStatus();
     while (placement != null
         && status.attempt() == placement.getAttempt()
-        && status.committedMs() >= regroupedFromMs
-        && session.isWritable()) {
+        && status.committedMs() >= regroupedFromMs) {
+      Connection connection = session.selectBatchConnection();
+      if (connection == null) {
+        return;
+      }
       Request request = session.getQueue().pollNext(status.committedMs(), status.acceptBeforeMs());
       if (request == null) {
         return;
       }
       MessageBatch batch = request.batch;
-      session.send(
+      session.sendBatch(
+          connection,
+          request,
           new Frame.Batch(
               request.id,
               senderId,

@@ -3,6 +3,7 @@ package io.waveline.protocol.sender;
 import io.waveline.protocol.Frame;
 import io.waveline.protocol.Frame.Status;
 import io.waveline.protocol.FrameCodec;
+import io.waveline.protocol.sender.Backlog.Request;
 import io.waveline.runtime.Connection;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Network;
@@ -59,6 +60,7 @@ final class NodeSession implements Connection.Handler {
   private final Endpoint endpoint;
   private final Listener listener;
   private final OwnerQueue queue;
+  private final BatchConnections batchConnections;
   private final PathProbe probe = new PathProbe();
   private final Set<Endpoint> triedTunnelNodes = new HashSet<>();
   private @Nullable Connection connection;
@@ -80,6 +82,7 @@ final class NodeSession implements Connection.Handler {
     this.endpoint = endpoint;
     this.queue = queue;
     this.listener = listener;
+    batchConnections = new BatchConnections(network, this, listener);
     connect(endpoint);
   }
 
@@ -115,6 +118,15 @@ final class NodeSession implements Connection.Handler {
     if (probeAnswerTicks == 0 && probe.hasAnswer()) {
       probeAnswerTicks = silentTicks;
     }
+    batchConnections.tick(hasAnswered && !isTunneled && (isResponsive() || probe.hasAnswer()));
+    if (connection != null
+        && batchConnections.isInUse()
+        && (connection.getQueuedBytes() > 0 || batchConnections.isSessionStalled())) {
+      // Its batches are the oldest, and pings would wait behind them.
+      connection.close();
+      resetOwnConnection("its connection is slow");
+      connect(endpoint);
+    }
   }
 
   /** Reconnects if the node's identity was accepted, so that it is checked again. */
@@ -130,8 +142,27 @@ final class NodeSession implements Connection.Handler {
     }
   }
 
+  /** Returns the connection for the next batch, or null if none can take one now. */
+  @Nullable Connection selectBatchConnection() {
+    if (batchConnections.isInUse()) {
+      return batchConnections.selectConnection();
+    }
+    return connection != null
+            && connection.isWritable()
+            && (!batchConnections.isNeeded() || connection.getQueuedBytes() == 0)
+        ? connection
+        : null;
+  }
+
+  void sendBatch(Connection target, Request request, Frame.Batch frame) {
+    request.connection = target.equals(connection) ? null : target;
+    batchConnections.recordBatch(target, request);
+    FrameCodec.send(target, frame);
+  }
+
   void close() {
     stopProbing();
+    batchConnections.closeConnections();
     if (connection != null) {
       connection.close();
       connection = null;
@@ -149,10 +180,6 @@ final class NodeSession implements Connection.Handler {
   /** Returns the newest status on the present connection; its attempt is 0 if there is none. */
   Status getStatus() {
     return status;
-  }
-
-  boolean isWritable() {
-    return connection != null && connection.isWritable();
   }
 
   /** Returns whether the node can serve and has answered recently. */
@@ -207,7 +234,9 @@ final class NodeSession implements Connection.Handler {
       }
       status = newStatus;
     }
-    listener.onFrame(this, frame);
+    if (batchConnections.acceptSessionFrame(frame)) {
+      listener.onFrame(this, frame);
+    }
   }
 
   @Override
@@ -220,6 +249,11 @@ final class NodeSession implements Connection.Handler {
   }
 
   private void resetConnection(String reason) {
+    batchConnections.closeConnections();
+    resetOwnConnection(reason);
+  }
+
+  private void resetOwnConnection(String reason) {
     stopProbing();
     connection = null;
     isTunneled = false;
@@ -227,6 +261,7 @@ final class NodeSession implements Connection.Handler {
     isIdentityRejected = false;
     status = NO_STATUS;
     lastFailure = reason;
+    batchConnections.restartSessionTimer();
     queue.requeueUndelivered();
   }
 

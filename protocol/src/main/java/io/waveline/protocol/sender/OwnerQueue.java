@@ -1,6 +1,7 @@
 package io.waveline.protocol.sender;
 
 import io.waveline.protocol.sender.Backlog.Request;
+import io.waveline.runtime.Connection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -101,9 +103,40 @@ final class OwnerQueue {
     return sentById.remove(requestId);
   }
 
-  /** Queues the sent batches without a receipt again, after their connection has failed. */
+  /** Queues the sent batches without a receipt again, after the session's connection has closed. */
   void requeueUndelivered() {
-    requeueSent(request -> !request.hasReceipt());
+    requeueSent(request -> !request.hasReceipt() && request.connection == null);
+  }
+
+  /**
+   * Queues the batches of {@code connection} again that have no receipt, and assigns the others to
+   * the session's own connection. Returns whether there were any.
+   */
+  boolean releaseConnection(Connection connection) {
+    List<Request> released =
+        sentById.values().stream()
+            .filter(request -> Objects.equals(request.connection, connection))
+            .toList();
+    requeueSent(request -> !request.hasReceipt() && Objects.equals(request.connection, connection));
+    released.forEach(request -> request.connection = null);
+    return !released.isEmpty();
+  }
+
+  /** Returns the {@link Request#connection} of each sent batch that satisfies {@code condition}. */
+  Set<@Nullable Connection> findConnections(Predicate<Request> condition) {
+    Set<@Nullable Connection> connections = new HashSet<>();
+    sentById.values().stream().filter(condition).forEach(sent -> connections.add(sent.connection));
+    return connections;
+  }
+
+  boolean isSentOnOtherConnection(long requestId, @Nullable Connection connection) {
+    Request request = sentById.get(requestId);
+    return request != null && !Objects.equals(request.connection, connection);
+  }
+
+  boolean isAwaitingReceipt(long requestId) {
+    Request request = sentById.get(requestId);
+    return request != null && !request.hasReceipt();
   }
 
   /** Queues the sent batches again whose answers may have gone to a previous connection. */

@@ -39,6 +39,23 @@ class AnswerCacheTest {
     assertThat(executions).hasSize(3);
   }
 
+  @Test
+  void answersOnEveryConnectionThatCarriedTheRequest() {
+    List<List<Optional<byte[]>>> answers = List.of(sendRequest(1, 1), sendRequest(1, 1));
+    executions.getFirst().accept(ANSWER);
+
+    assertThat(answers).containsOnly(List.of(ANSWER));
+  }
+
+  @Test
+  void detectsARequestThatHasOvertakenAnOpenOne() {
+    sendRequest(1, 5);
+
+    assertThat(cache.lacksPredecessor(1, 9, List.of(5L, 9L))).isFalse();
+    assertThat(cache.lacksPredecessor(1, 9, List.of(5L, 7L, 9L))).isTrue();
+    assertThat(cache.lacksPredecessor(2, 2, List.of(1L, 2L))).isTrue();
+  }
+
   private List<Optional<byte[]>> sendRequest(long attempt, long sequence, Long... openSequences) {
     List<Optional<byte[]>> answers = new ArrayList<>();
     cache.acceptRequest(attempt, sequence, List.of(openSequences), answers::add, executions::add);
