@@ -105,3 +105,15 @@ Seeds 1 to 300 passed at b53ac32a, 301 to 360 just before 9bb96af0, and 119 of t
 Seed 407 fails, because windows are skipped under the light load. `SLOW_CPU` delays every task of the compute pool by up to 3 s, and there it hits all three analyzers. A step is now about 14 such tasks in a row instead of about 9,
 so a window takes 20 s, and the cluster skips as it should in an overload. With `--nodes 3 --faults SLOW_CPU`, 1 of 100 seeds fails in this way, against none at 367c65ff. Joining the reducer's three first tasks would only lower that rate.
 The invariant is unchanged. To pass, it would have to allow a skip while a majority of the analyzers is slow.
+
+## The chain of serial tasks
+
+A trace of the compute tasks of seed 407 showed that splitting and merging were one task of the chain. More time went into contexts: the localizer, the reducer and the owner of one node each asked
+for the same window's, and each request was a job behind those that apply routes. `ReducerTest.windowOfABacklogTakesAtMostTwelveSerialTasks` gives every task 100 ms, and measures 14.2 tasks a window before these changes and 11.2 after.
+Their gains were not measured apart.
+
+- A node keeps the contexts that have all routes until their commit, and its roles share them.
+- A reducer requests the next window's context when it loads a window.
+- A reducer decodes its partitions' state in the task that creates them, which runs while the localizer is created.
+
+What remains is the localizer's creation, four rounds of two tasks each, the workers' count and the split. Joining the split with the last worker's task would save one more, and was not built.

@@ -166,7 +166,9 @@ class ReducerTest {
     assertThat(stage.getReducersList().getFirst().getDoneMs()).isLessThan(100);
   }
 
-  /** Each task of the compute pool takes 100 ms, so the time counts the tasks that run in series. */
+  /**
+   * Each task of the compute pool takes 100 ms, so the time counts the tasks that run in series.
+   */
   @Test
   void windowOfABacklogTakesAtMostTwelveSerialTasks() {
     startCluster(3);

@@ -95,9 +95,7 @@ class SaturatedSiteLinksTest {
     assertBacklogIsPublished(runOutage(1, 0.1, HIGH_COPY_COUNT, /* isLive= */ false));
   }
 
-  /** Each round waits for the slowest connection to a reducer. */
   @Test
-  @ExpectedFailure(bug = "known-32", message = "unpublished windows")
   void publishesABacklogWithReducersOverLinksThatDropThreeTenthsOfThePackets() {
     usesReducers = true;
 

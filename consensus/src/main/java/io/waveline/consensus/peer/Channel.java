@@ -24,7 +24,9 @@ public enum Channel {
     this.maxQueuedBytes = maxQueuedBytes;
   }
 
-  /** Returns whether nothing is lost with a connection, whose failure then counts against no peer. */
+  /**
+   * Returns whether nothing is lost with a connection, whose failure then counts against no peer.
+   */
   boolean isRedundant() {
     return this == FIRST_HEDGE || this == SECOND_HEDGE;
   }

@@ -353,7 +353,9 @@ public final class PeerMessenger {
       @Override
       public void onClosed(boolean failed) {
         outboundLinks.remove(key);
-        if (failed && !key.channel().isRedundant() && (key.channel() != Channel.PROBE || !usesReversedConnections(key.peerId()))) {
+        if (failed
+            && !key.channel().isRedundant()
+            && (key.channel() != Channel.PROBE || !usesReversedConnections(key.peerId()))) {
           reversedPeerIds.remove(key.peerId());
           lastFailureMs.put(key.peerId(), loop.getMonotonicMs());
           failedLinks.add(key);

@@ -133,15 +133,15 @@ final class BatchConnections {
     return null;
   }
 
-  /**
-   * Returns whether a frame of the session's own connection counts. See {@link #acceptAnswer}.
-   */
+  /** Returns whether a frame of the session's own connection counts. See {@link #acceptAnswer}. */
   boolean acceptSessionFrame(Frame frame) {
     return acceptAnswer(frame, null, sessionTimer);
   }
 
   void recordBatch(Connection target, Request request) {
-    connections.stream().filter(open -> open.connection.equals(target)).forEach(open -> open.inFlightRequests.add(request));
+    connections.stream()
+        .filter(open -> open.connection.equals(target))
+        .forEach(open -> open.inFlightRequests.add(request));
   }
 
   /** Leaves their batches to the session's own connection. */
@@ -195,7 +195,8 @@ final class BatchConnections {
       long inFlightBytes = 0;
       for (Iterator<Request> requests = inFlightRequests.iterator(); requests.hasNext(); ) {
         Request request = requests.next();
-        if (connection.equals(request.connection) && session.getQueue().isAwaitingReceipt(request.id)) {
+        if (connection.equals(request.connection)
+            && session.getQueue().isAwaitingReceipt(request.id)) {
           inFlightBytes += request.batch.messages().length;
         } else {
           recentBytes += request.hasReceipt() ? request.batch.messages().length : 0;

@@ -298,9 +298,9 @@ class SenderTest {
   }
 
   @Test
-  void keepsASlowConnectionAndSendsHeartbeatsBesideIt() {
+  void sendsHeartbeatsAndBatchesBesideASlowConnection() {
     Scenario scenario = new Scenario(1, 2);
-    var _ = new Producer(scenario, "sender", 1 << 20, 1000, EXPORTER_COUNT);
+    Producer producer = new Producer(scenario, "sender", 1 << 20, 1000, EXPORTER_COUNT);
     scenario.simulation.runFor(2_500);
     scenario.cluster.silenceBatchConnections();
     long batchCount = scenario.cluster.receivedBatchCount;
@@ -309,7 +309,8 @@ class SenderTest {
     scenario.simulation.runFor(8_000);
 
     assertThat(scenario.cluster.heartbeatCount).isGreaterThanOrEqualTo(15);
-    assertThat(scenario.cluster.receivedBatchCount).isEqualTo(batchCount);
+    assertThat(scenario.cluster.receivedBatchCount).isGreaterThan(batchCount);
+    producer.assertAllAcknowledged();
   }
 
   @Test

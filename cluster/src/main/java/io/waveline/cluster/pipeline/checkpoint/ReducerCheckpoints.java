@@ -59,7 +59,8 @@ public final class ReducerCheckpoints {
   }
 
   /**
-   * Passes the state from which {@code partitionIndexes} start the window to {@code onLoaded}, as a supplier that the caller runs in its own task of the compute pool.
+   * Passes the state from which {@code partitionIndexes} start the window to {@code onLoaded}, as a
+   * supplier that the caller runs in its own task of the compute pool.
    *
    * @param encodedSource from {@link LocalizerCheckpoints#selectSource}
    * @param partitionIndexes at least one. Each partition of {@code layout} has exactly one reducer

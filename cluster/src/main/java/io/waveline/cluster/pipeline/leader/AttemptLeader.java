@@ -219,7 +219,12 @@ public final class AttemptLeader {
       resetObservations();
       return;
     }
-    live = silentMembers.updateMembers(live, id -> services.messenger().hasAnsweredWithin(id, SilentMembers.ANSWER_LIFETIME_MS), usesWitnesses, services.loop().getMonotonicMs());
+    live =
+        silentMembers.updateMembers(
+            live,
+            id -> services.messenger().hasAnsweredWithin(id, SilentMembers.ANSWER_LIFETIME_MS),
+            usesWitnesses,
+            services.loop().getMonotonicMs());
 
     AttemptPlanner currentPlanner = getPlanner();
     List<LiveMember> capable = live.stream().filter(this::hasActiveVersion).toList();

@@ -15,8 +15,8 @@ import java.util.function.IntPredicate;
  * Moving the shards of the latter would add traffic, and so silence others.
  *
  * <p>During congestion each member is pinged by witnesses in its own site. A silent member keeps
- * its roles only while it or one of its witnesses answers the leader on some channel, and no witness has reported it as unreachable. See
- * journal/bugs/saturated-site-links.md.
+ * its roles only while it or one of its witnesses answers the leader on some channel, and no
+ * witness has reported it as unreachable. See journal/bugs/saturated-site-links.md.
  */
 final class SilentMembers {
   /** Two more retransmissions than the leader's liveness view waits for. */

@@ -26,7 +26,9 @@ final class AnswerCache {
   private long attempt;
   private long lastSequence;
 
-  /** Returns whether the request has overtaken one of {@code openSequences}, which must run first. */
+  /**
+   * Returns whether the request has overtaken one of {@code openSequences}, which must run first.
+   */
   boolean lacksPredecessor(long requestAttempt, long sequence, List<Long> openSequences) {
     long receivedSequence = requestAttempt > attempt ? 0 : lastSequence;
     return openSequences.stream().anyMatch(open -> open > receivedSequence && open < sequence);
@@ -61,7 +63,7 @@ final class AnswerCache {
             answer.ifPresentOrElse(
                 bytes -> entry.answer = bytes, () -> entriesBySequence.remove(sequence, entry));
             entry.responders.forEach(waiting -> waiting.accept(answer));
- entry.responders.clear();
+            entry.responders.clear();
           });
     } else if (known.answer == null) {
       known.responders.add(responder);

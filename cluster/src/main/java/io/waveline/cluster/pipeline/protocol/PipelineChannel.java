@@ -136,7 +136,10 @@ public final class PipelineChannel {
     /** Only the original reports a refusal or a failure. */
     void hedge(Channel channel) {
       sendRequest(
-          channel, HEDGED_REQUEST, answer -> answer.ifPresent(_ -> finishRequest(answer)), () -> {});
+          channel,
+          HEDGED_REQUEST,
+          answer -> answer.ifPresent(_ -> finishRequest(answer)),
+          () -> {});
     }
 
     private void sendRequest(
@@ -235,7 +238,8 @@ public final class PipelineChannel {
         TreeRequest request = TreeRequest.readFrom(reader);
         AnswerCache answers =
             answersByRequesterId.computeIfAbsent(message.senderId(), _ -> new AnswerCache());
-        if (type == HEDGED_REQUEST && answers.lacksPredecessor(request.attempt(), sequence, openSequences)) {
+        if (type == HEDGED_REQUEST
+            && answers.lacksPredecessor(request.attempt(), sequence, openSequences)) {
           respond(message, Optional.empty());
           return;
         }

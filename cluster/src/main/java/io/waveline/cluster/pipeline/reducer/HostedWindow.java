@@ -127,7 +127,8 @@ final class HostedWindow {
                 () ->
                     services
                         .stepFactory()
-                        .createPartitionHost(context, layout, states.get(), services.getParallelism()),
+                        .createPartitionHost(
+                            context, layout, states.get(), services.getParallelism()),
                 created -> {
                   host = created;
                   startNextRequest();
