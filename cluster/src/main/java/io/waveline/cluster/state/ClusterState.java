@@ -63,6 +63,9 @@ public final class ClusterState {
   /** Up to this version, {@link Command.ActivateAnalysis} also activated the rules of the log. */
   private static final int MAX_VERSION_WITHOUT_LOG_ACTIVATION = 12;
 
+  /** Up to this version, so did any activation before the first window, even in an upgrade. */
+  private static final int MAX_VERSION_WITH_EARLY_LOG_ACTIVATION = 15;
+
   private final List<Runnable> listeners = new ArrayList<>();
   private final Timeline<ContentHash> topologies = new Timeline<>();
   private final Timeline<AnalysisSettings> settings = new Timeline<>();
@@ -99,7 +102,7 @@ public final class ClusterState {
   private long changeCount;
   private long largeRouteBytes;
 
-  /** The version of the latest {@link Command.ActivateLog}, or 0. */
+  /** The version of the latest {@link Command.ActivateLog} or of the founding, or 0. */
   private int activatedLogVersion;
 
   /** Counts the fences that this process has applied. It is no part of the replicated state. */
@@ -211,9 +214,11 @@ public final class ClusterState {
    * depend on this one. No member of a history is older than its first version.
    */
   public int getLogVersion() {
+    int firstVersion =
+        Math.min(getAnalysisVersion(Long.MIN_VALUE), MAX_VERSION_WITH_EARLY_LOG_ACTIVATION);
     return analysisVersions.getVersionsFrom(Long.MIN_VALUE).values().stream()
         .filter(version -> version <= MAX_VERSION_WITHOUT_LOG_ACTIVATION)
-        .reduce(Math.max(activatedLogVersion, getAnalysisVersion(Long.MIN_VALUE)), Math::max);
+        .reduce(Math.max(activatedLogVersion, firstVersion), Math::max);
   }
 
   public long getRoutingWatermarkMs() {
@@ -487,9 +492,7 @@ public final class ClusterState {
       case Command.ExpireRouteFeeds expire -> routes.expireFeeds(expire.untilMs());
       case Command.CompactRoutes compact -> routes.compact(compact, settings);
       case Command.CompactRoutesV1 compact -> routes.compactReleased(compact.snapshot());
-      case Command.ActivateAnalysis activate ->
-          activate.version() > getActiveAnalysisVersion()
-              && setVersion(analysisVersions, Command.NEXT_WINDOW, activate.version());
+      case Command.ActivateAnalysis activate -> activateAnalysis(activate.version());
       case Command.ActivateLog activate -> {
         activatedLogVersion = Math.max(activatedLogVersion, activate.version());
         yield true;
@@ -742,6 +745,20 @@ public final class ClusterState {
       routes.recordInventoryAfterRestore(getLogVersion());
     }
     return setVersion(topologies, change.fromMs(), change.topologyHash());
+  }
+
+  /** The version that founds a history is also its log version. An upgrade leaves that. */
+  private boolean activateAnalysis(int version) {
+    int previousVersion = getActiveAnalysisVersion();
+    if (version <= previousVersion || !setVersion(analysisVersions, Command.NEXT_WINDOW, version)) {
+      return false;
+    }
+    if (previousVersion == INITIAL_ANALYSIS_VERSION
+        && getNextWindowStartMs() == NO_WINDOW
+        && version > MAX_VERSION_WITH_EARLY_LOG_ACTIVATION) {
+      activatedLogVersion = version;
+    }
+    return true;
   }
 
   private <T> boolean setVersion(Timeline<T> timeline, long fromMs, T value) {

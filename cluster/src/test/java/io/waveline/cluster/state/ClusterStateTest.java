@@ -272,6 +272,30 @@ class ClusterStateTest {
     assertThat(state.getAnalysisVersion(getWindowMs(1))).isEqualTo(4);
   }
 
+  /** A member of version 15 halts at a route batch with prefix sets. */
+  @Test
+  void upgradeBeforeTheFirstWindowKeepsTheLogVersionUntilEveryMemberIsUpgraded() {
+    apply(new Command.ActivateAnalysis(15));
+    apply(new Command.ActivateAnalysis(17));
+    ClusterState restored = new ClusterState();
+    restored.restoreSnapshot(state.encodeSnapshot());
+
+    assertThat(state.getActiveAnalysisVersion()).isEqualTo(17);
+    assertThat(state.getLogVersion()).isEqualTo(15);
+    assertThat(restored.getLogVersion()).isEqualTo(15);
+    apply(new Command.ActivateLog(17));
+    assertThat(state.getLogVersion()).isEqualTo(17);
+  }
+
+  @Test
+  void foundingVersionIsTheLogVersionAlsoAfterAnUpgradeBeforeTheFirstWindow() {
+    apply(new Command.ActivateAnalysis(17));
+    assertThat(state.getLogVersion()).isEqualTo(17);
+
+    apply(new Command.ActivateAnalysis(18));
+    assertThat(state.getLogVersion()).isEqualTo(17);
+  }
+
   @Test
   void listsTheOffsetsThatEachRestoreLost() {
     apply(createCommit(1, 0));
