@@ -78,10 +78,13 @@ public final class ShardAnalysis {
     }
   }
 
+  /**
+   * If the later routes change any counts, all messages are counted again when the query arrives.
+   */
   public void extendRoutes(WindowContext newContext) {
     context = newContext;
-    if (scan != null) {
-      scan.extendRoutes(context);
+    if (scan != null && !scan.extendRoutes(context)) {
+      scan = null;
     }
   }
 

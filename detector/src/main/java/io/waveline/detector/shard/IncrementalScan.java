@@ -54,9 +54,10 @@ public final class IncrementalScan {
     return Arrays.equals(model, otherModel);
   }
 
-  public void extendRoutes(WindowContext newContext) {
+  /** Returns false if the later routes change the counts so far. The scan is then invalid. */
+  public boolean extendRoutes(WindowContext newContext) {
     context = newContext;
-    scan.extendRoutes(context.routing().withPredictor(predictor));
+    return scan.extendRoutes(context.routing().withPredictor(predictor));
   }
 
   /**

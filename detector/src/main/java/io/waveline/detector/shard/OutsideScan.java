@@ -5,7 +5,6 @@ import io.waveline.detector.rounds.OutsideTraffic;
 import io.waveline.detector.rounds.Statistic;
 import io.waveline.detector.shard.SwitchShares.Share;
 import io.waveline.fabric.Topology;
-import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.flow.FlowRecord;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
@@ -22,9 +21,9 @@ final class OutsideScan {
   private final RecordTraits traits;
   private final Long2LongOpenHashMap counts = new Long2LongOpenHashMap();
 
-  OutsideScan(RoutingView routing, RecordChunks chunks, RecordTraits traits) {
-    topology = routing.getTopology();
-    shares = new SwitchShares(routing);
+  OutsideScan(Topology topology, SwitchShares shares, RecordChunks chunks, RecordTraits traits) {
+    this.topology = topology;
+    this.shares = shares;
     this.chunks = chunks;
     this.traits = traits;
   }

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Divides the load of a flow without a path among the switches of its host. */
+/**
+ * Divides the load of a flow without a path among the switches of its host, by the routes at the
+ * end of the window.
+ */
 final class SwitchShares {
   /** The switch {@code device} has {@code fraction} of a host's traffic. */
   record Share(int device, double fraction) {
@@ -17,11 +20,13 @@ final class SwitchShares {
     }
   }
 
-  private final RoutingView routing;
+  private record Division(int host, int direction, List<Share> shares) {}
+
   private final Topology topology;
+  private RoutingView routing;
 
   /** By twice the attachment group, plus the direction. */
-  private final Map<Integer, List<Share>> sharesByKey = new HashMap<>();
+  private final Map<Integer, Division> divisionsByKey = new HashMap<>();
 
   SwitchShares(RoutingView routing) {
     this.routing = routing;
@@ -37,12 +42,26 @@ final class SwitchShares {
     if (exporter != Topology.NONE && topology.isAttached(host, exporter)) {
       return List.of(new Share(exporter, 1));
     }
-    return sharesByKey.computeIfAbsent(
-        2 * topology.getAttachmentGroup(host) + direction,
-        _ ->
-            direction == 0
-                ? divideSentTraffic(topology.listAttachedSwitches(host))
-                : divideReceivedTraffic(topology.listAttachedSwitches(host)));
+    return divisionsByKey
+        .computeIfAbsent(
+            2 * topology.getAttachmentGroup(host) + direction, _ -> divideTraffic(host, direction))
+        .shares();
+  }
+
+  /** Continues with later routes, and returns whether they give all shares that were listed. */
+  boolean extendRoutes(RoutingView laterRouting) {
+    boolean hasSameLinks = routing.hasSameRoutedLinks(laterRouting);
+    routing = laterRouting;
+    return hasSameLinks
+        || !topology.hasMultihomedHosts()
+        || divisionsByKey.values().stream()
+            .allMatch(listed -> listed.equals(divideTraffic(listed.host(), listed.direction())));
+  }
+
+  private Division divideTraffic(int host, int direction) {
+    int[] racks = topology.listAttachedSwitches(host);
+    return new Division(
+        host, direction, direction == 0 ? divideSentTraffic(racks) : divideReceivedTraffic(racks));
   }
 
   /** A host does not know how many uplinks its switches have, but leaves one that has none. */

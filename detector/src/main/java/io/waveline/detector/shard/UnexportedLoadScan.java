@@ -10,7 +10,6 @@ import io.waveline.detector.rounds.UnexportedLoad;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.detector.shard.SwitchShares.Share;
 import io.waveline.fabric.Topology;
-import io.waveline.fabric.forwarding.RoutingView;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /** Counts the {@link UnexportedLoad}, which only the assessment of drains uses. */
@@ -24,10 +23,14 @@ final class UnexportedLoadScan {
   private final Long2LongOpenHashMap counts = new Long2LongOpenHashMap();
 
   UnexportedLoadScan(
-      RoutingView routing, RecordChunks chunks, RecordTraits traits, MeteringPoints points) {
-    topology = routing.getTopology();
+      Topology topology,
+      SwitchShares shares,
+      RecordChunks chunks,
+      RecordTraits traits,
+      MeteringPoints points) {
+    this.topology = topology;
     layout = FabricLayout.of(topology);
-    shares = new SwitchShares(routing);
+    this.shares = shares;
     this.chunks = chunks;
     this.traits = traits;
     this.points = points;

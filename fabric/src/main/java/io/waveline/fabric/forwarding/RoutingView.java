@@ -131,6 +131,13 @@ public final class RoutingView {
         || usedLinks.getRoutedLinks().get(topology.getBundles().getLeader(directedLink));
   }
 
+  /**
+   * Returns whether {@link #isRouted} is the same in {@code other}, a view of the same topology.
+   */
+  public boolean hasSameRoutedLinks(RoutingView other) {
+    return usedLinks.getRoutedLinks().equals(other.usedLinks.getRoutedLinks());
+  }
+
   /** Returns the links that are not {@link #isRouted} in some direction. */
   public BitSet findUnroutedLinks() {
     return (BitSet) usedLinks.getUnroutedLinks().clone();
