@@ -45,6 +45,5 @@ was used for calibration.
 
 - The list of ports is too long for a line card: 61 healthy ports were listed beside 70 faulty ones, because they share their flows.
 - A switch that drops by destination still raised an alarm on one of its ports in 3 of 30 runs, when few blocked flows had arrived by then.
-- One partial blackhole of a cable was confirmed as its switch (`blackhole:7300001135`). Its blocked flows came from 7 of the pod's 12 racks, probably because of correlated hashes on symmetric paths.
-  The test compares them with all flows of those racks, and should compare them with the healthy flows of the link.
+- The test of the path compares the blocked flows with all flows of the neighboring links, and should compare them with the healthy flows of the link. [One consequence](../bugs/upward-blackhole-blamed-its-switch.md) is fixed.
 - A switch with one uplink offers no other path, so the dependence cannot show.

@@ -4,6 +4,7 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static io.waveline.detector.TestFabric.slowLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -31,6 +32,13 @@ class EvidenceRetentionTest {
     fabric.assertOnlySuspected(UPLINK);
     flapRoutes(TestFabric.LONG_LASTING_WINDOWS / 3, 1, EvidenceRetentionTest::addRareTimeouts);
     fabric.assertPaged(UPLINK);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "mild-faults", message = "confirmed advisories")
+  void confirmsAWeakFaultWhoseRoutesFlapWithinThreeMinutes() {
+    flapRoutes(12, 1, EvidenceRetentionTest::addRareTimeouts);
+    fabric.assertOnlyConfirmed(UPLINK);
   }
 
   @Test

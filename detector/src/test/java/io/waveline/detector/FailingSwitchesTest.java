@@ -5,6 +5,8 @@ import static io.waveline.detector.TestFabric.HOSTS_PER_RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.detector.TestFabric.Flow;
+import io.waveline.window.verdict.AdvisoryCause;
+import io.waveline.window.verdict.AdvisoryChange;
 import io.waveline.window.verdict.Verdict;
 import java.util.List;
 import java.util.function.Consumer;
@@ -115,13 +117,12 @@ class FailingSwitchesTest {
   }
 
   private void assertConfirmedBesideSpine(String link) {
-    assertThat(fabric.listConfirmedLinks())
-        .filteredOn(links -> !links.contains("spine1"))
-        .containsExactly(link);
-    assertThat(listAdvisories(fabric.verdicts))
-        .filteredOn(advisory -> advisory.startsWith("SWITCH"))
-        .containsOnly("SWITCH spine1")
-        .hasSizeLessThanOrEqualTo(2);
+    assertThat(fabric.verdicts)
+        .flatMap(Verdict::advisoryChanges)
+        .filteredOn(change -> change.cause() != AdvisoryCause.SWITCH && change.confirmed() != null)
+        .extracting(AdvisoryChange::links)
+        .containsExactly(List.of(link));
+    assertConfirmedSwitch(fabric.verdicts, "spine1");
     assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
@@ -164,10 +165,24 @@ class FailingSwitchesTest {
 
   /** Asserts that all advisories name {@code device}, and that one of them is confirmed. */
   private static void assertOnlySwitch(List<Verdict> verdicts, String device) {
-    assertThat(listAdvisories(verdicts))
-        .containsOnly("SWITCH " + device)
-        .hasSizeLessThanOrEqualTo(2);
-    assertThat(TestFabric.listConfirmedLinks(verdicts)).hasSize(1);
+    assertThat(listAdvisories(verdicts)).containsOnly("SWITCH " + device);
+    assertConfirmedSwitch(verdicts, device);
+  }
+
+  /** Asserts one open advisory of a switch, which only its confirmation may have superseded. */
+  private static void assertConfirmedSwitch(List<Verdict> verdicts, String device) {
+    List<String> changes =
+        verdicts.stream()
+            .flatMap(verdict -> verdict.advisoryChanges().stream())
+            .filter(change -> change.cause() == AdvisoryCause.SWITCH)
+            .map(
+                change ->
+                    change.reason() == null
+                        ? change.device() + (change.confirmed() == null ? "" : " confirmed")
+                        : change.reason().name())
+            .toList();
+    String confirmed = device + " confirmed";
+    assertThat(changes).isIn(List.of(confirmed), List.of(device, "CONFIRMED", confirmed));
   }
 
   /** Returns each raised advisory as its cause and its device. */

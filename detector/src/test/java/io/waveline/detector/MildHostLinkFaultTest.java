@@ -4,6 +4,7 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static io.waveline.detector.TestFabric.delayFlows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.window.verdict.AdvisoryChange;
 import io.waveline.window.verdict.Symptom;
@@ -24,6 +25,12 @@ class MildHostLinkFaultTest {
   @Test
   void namesADelayOfTwoMillisecondsPerRoundTrip() {
     assertConfirmed(delayFlows(2, flow -> flow.hasHost(HOST)), Symptom.LATENCY);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "mild-faults", message = "confirmed advisories")
+  void namesADelayOfOneMillisecondPerRoundTrip() {
+    assertConfirmed(delayFlows(1, flow -> flow.hasHost(HOST)), Symptom.LATENCY);
   }
 
   /** Bursts delay flows as much. */

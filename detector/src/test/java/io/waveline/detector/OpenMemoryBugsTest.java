@@ -55,6 +55,12 @@ class OpenMemoryBugsTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "mild-faults", message = "confirmed advisories")
+  void confirmsAGradualFaultOfAHostLinkWithinTwoMinutesLikeAStep() {
+    assertRampIsNamedLikeStep(HOST_LINK, 0.5);
+  }
+
+  @Test
   void namesAGradualFaultBetweenRegionsWithinTwoMinutesOfASizeThatIsNamedAsAStep() {
     fabric.spineRegion = "east";
     assertRampIsNamedLikeStep(UPLINK, 0.1);

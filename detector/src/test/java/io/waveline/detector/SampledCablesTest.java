@@ -48,6 +48,15 @@ final class SampledCablesTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "mild-faults", message = "confirmed advisories")
+  void confirmsMildLossTowardAHostWithinTwoMinutes() {
+    fabric.runWindows(HEALTHY_WINDOWS, HEALTHY).runWindows(20, losePackets("h7-1 down", 0.08));
+    assertThat(TestFabric.listConfirmedLinks(fabric.verdicts))
+        .as("confirmed advisories")
+        .containsExactly("h7-1");
+  }
+
+  @Test
   void mildLossTowardAHostMayBeAReceiveQueue() {
     fabric.runWindows(HEALTHY_WINDOWS, HEALTHY).runWindows(20, losePackets("h7-1 down", 0.08));
     assertThat(fabric.listAlarmChanges()).isEmpty();

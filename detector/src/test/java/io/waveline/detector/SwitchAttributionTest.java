@@ -5,6 +5,7 @@ import static io.waveline.detector.TestFabric.HEALTHY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.TestFabric.Flow;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.flow.ExportProtocol;
@@ -99,6 +100,16 @@ class SwitchAttributionTest {
       fabric.runWindows(1, SwitchAttributionTest::losePackets).idleHostCount++;
     }
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "mild-faults", message = "confirmed advisories")
+  void confirmsMildDeficitsBehindAnOpaqueHashWithinFiveWindows() {
+    fabric.spinesExport = true;
+    fabric.statedHash = EcmpHash.OPAQUE;
+    fabric.reportsInterfaces = false;
+    fabric.runWindows(10, HEALTHY);
+    fabric.runWindows(5, SwitchAttributionTest::losePackets).assertOnlyConfirmed(UPLINK);
   }
 
   @Test

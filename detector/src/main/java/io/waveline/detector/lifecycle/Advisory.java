@@ -116,6 +116,10 @@ final class Advisory {
     boolean isRepeat =
         proposal.subject().equals(proposedSubject)
             || (!isSameSwitch && proposal.subject().hasSameSwitch(proposedSubject));
+    // A confirmation skips the backoff. If its withdrawal did too, two subjects could alternate
+    // without limit.
+    boolean isEarlyWithdrawal =
+        isConfirmed && !proposal.isConfirmed() && repeatCount < requiredRepeatCount;
     unsupportedWindowCount = 0;
     idleWindowCount = 0;
     proposalCount++;
@@ -127,7 +131,9 @@ final class Advisory {
             - proposal.conclusion().countQuietWindows(proposal.candidate()) * Windows.LENGTH_MS
             - onsetMs;
     // A win of the link fault has already outlasted the other causes.
-    boolean isStable = repeatCount >= requiredRepeatCount || proposedSubject.isSuspectedFault();
+    boolean isStable =
+        repeatCount >= requiredRepeatCount
+            || (proposedSubject.isSuspectedFault() && !isEarlyWithdrawal);
     boolean isLasting = durationMs >= MIN_DURATION_MS || proposedSubject.isSuspectedFault();
     // The policy has tested the duration and the consistency of what it confirms.
     boolean isDue =

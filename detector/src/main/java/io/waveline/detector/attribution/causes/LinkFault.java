@@ -30,6 +30,9 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
 
   private static final double ONSET_EVIDENCE = 20;
 
+  /** The share of a link's flows that cross both its directions from which paths are symmetric. */
+  private static final double MIN_SYMMETRIC_SHARE = 0.9;
+
   public static LinkFault fitFlows(FlowSelection flows) {
     return flows
         .getParallelism()
@@ -55,6 +58,22 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
 
   public boolean blocksFlows() {
     return isEvident() && fit.impairment().getValue(BLOCKING) > 0;
+  }
+
+  /**
+   * Returns whether flows are blocked, and not only on their way up the link. A flow that crosses
+   * both directions shows neither, unless paths are symmetric and no other flows exist.
+   */
+  public boolean mayBlockDescendingPackets() {
+    if (!blocksFlows()) {
+      return false;
+    }
+    double bidirectionalCount =
+        flows
+            .filterFlows(flow -> flow.crossesDirection(0) && flow.crossesDirection(1))
+            .sumWeights();
+    return bidirectionalCount >= MIN_SYMMETRIC_SHARE * flows.sumWeights()
+        || flows.filterFlows(flow -> !flow.crossesDirection(0)).sumLogRatios(fit) > 0;
   }
 
   public boolean hasPreciseDurations() {
