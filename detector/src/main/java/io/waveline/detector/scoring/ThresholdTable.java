@@ -2,11 +2,12 @@ package io.waveline.detector.scoring;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 
 /** The severity levels of each peer group in one window. */
 public final class ThresholdTable {
-  private final TreeMap<Long, LevelSteps> entries = new TreeMap<>();
+  private final Long2ObjectOpenHashMap<LevelSteps> entries = new Long2ObjectOpenHashMap<>();
 
   /**
    * Returns the entry of the group, else that of the narrowest pool containing it, else {@link
@@ -22,12 +23,12 @@ public final class ThresholdTable {
   }
 
   public void writeTo(BinaryWriter writer) {
-    writer.writeList(
-        entries.entrySet(),
-        (entry, _) -> {
-          writer.writeVarLong(entry.getKey());
-          entry.getValue().writeTo(writer);
-        });
+    long[] keys = entries.keySet().toLongArray();
+    Arrays.sort(keys);
+    writer.writeVarLong(keys.length);
+    for (long key : keys) {
+      entries.get(key).writeTo(writer.writeVarLong(key));
+    }
   }
 
   public static ThresholdTable readFrom(BinaryReader reader) {
