@@ -39,7 +39,7 @@ A window has 19.4M records, so 1 ns a record is 19 ms a window. The second run l
 | Other, mostly the pool itself | 5 | 2 | 6 | Tasks | 3 | |
 | All | 417 | 31 | 451 | | About 230 | |
 
-The worker's parts, which are the first seven rows without splitting and merging, take 318 ns. The parts that a worker alone does not have take 99 ns.
+The worker's parts, which are the first eight rows without splitting and merging, take 318 ns. The parts that a worker alone does not have take 99 ns.
 
 In JFR profiles from a run of 24 analyzers with a surge, each owner spent 55% to 62% of all its samples in the scan, about 5% on its answers, and at most 2% on routing views.
 
