@@ -32,7 +32,7 @@ class AnalysisSettingsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"[host_los]", "[null]"})
+  @ValueSource(strings = {"[host_los]", "[null]", "[3]"})
   void refusesAnUnknownSignature(String signatures) {
     assertThatThrownBy(() -> parseSettings("promoted_signatures: " + signatures))
         .isInstanceOf(InvalidInputException.class)
