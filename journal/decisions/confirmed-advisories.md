@@ -44,4 +44,6 @@ Alarms between switches stayed at 67 of 96, and their median fell from 35 to 25 
 - The remaining false confirmations are real and heavy impairments whose cause is in a host or a configuration: failed neighbor resolution, starved traffic classes, pause frames, a wrong MTU, offload bugs and hung transmit queues.
 - Confirming `link_set` added false confirmations for a longer path between regions: 9 in 9 such events, which are 3 a week. Failed neighbor resolution confirms several host links of one rack separately.
 - An alarm ends the fits of its link, but a confirmed advisory does not. Such a link is fitted in every window, within the work budget.
+  With 5% loss on 40 of 480 host links for 200 s, `analyze --threads 1` took 80.5, 79.7 and 80.8 CPU seconds on a loaded machine. With the host signatures promoted, which gave 36 alarms, it took 35.3, 34.9 and 34.2.
+  That is about 35 ms for each confirmed link and window.
 - With `--no-causes`, two events that follow each other on one link can pass for one lasting fault. That gave 2 false alarms among 240 densely packed events.
