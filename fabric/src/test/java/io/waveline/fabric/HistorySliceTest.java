@@ -79,8 +79,14 @@ class HistorySliceTest {
     }
     RoutingHistory history = new RoutingHistory();
     long timeMs = 0;
-    for (int prefix = 0; history.estimateHeapBytes() < heapBytes / 3 * 2; prefix += 1_000) {
-      history.apply(createBatch(++timeMs, prefix, 1_000, 1));
+    long limitBytes = heapBytes / 3 * 2;
+    for (long usedBytes = 0; usedBytes < limitBytes; usedBytes = history.estimateHeapBytes()) {
+      // An estimate reads all sets, so half of the remaining batches are added between two.
+      long remainingCount = timeMs * (limitBytes - usedBytes) / Math.max(1, usedBytes);
+      for (long count = Math.max(1, remainingCount / 2); count > 0; count--) {
+        history.apply(createBatch(timeMs + 1, 1_000 * (int) timeMs, 1_000, 1));
+        timeMs++;
+      }
     }
     byte[] snapshot = history.encode();
     RoutingHistory copy = new RoutingHistory();
@@ -115,8 +121,7 @@ class HistorySliceTest {
     return new RouteUpdate(
         timeMs,
         "s" + device,
-        Prefix.parse(
-            "%d.%d.%d.0/24".formatted(10 + (prefix >> 16), prefix >> 8 & 255, prefix & 255)),
+        new Prefix(IpAddress.ofIpv4((10 << 24) + (prefix << 8)), 24),
         nextHops);
   }
 
