@@ -60,3 +60,17 @@ Added latency shows only in flows that one switch samples twice in a window. In 
 machine was shared. Unpacking, joining and counting the samples is a third of the profile, and reading and decoding them a quarter.
 
 A first attempt extended the scenario `wavecrest`, and found no loss by SACK blocks, because that traffic has no ACK samples. Extend `sampled` instead.
+
+## Route churn
+
+`CableScreen` skips a direction after any route change of its switch. Each failed uplink changes one route on every rack switch, so ten link events a minute
+hide most windows of all rack uplinks. The alternative was to skip a direction only if the routes to at least half of the destinations behind its link had changed.
+
+| Rule | Alarms for 20 faults in 4 runs of `regressions/sampled-route-churn.yaml` | False alarms in 8 runs of `regressions/sampled-route-flaps.yaml` |
+| --- | --- | --- |
+| Any change | 9, of which 7 of 12 blackholes, after 33 to 117 s | 0 |
+| Half of the destinations | 13, of which 10 blackholes, after 33 to 84 s | 4 |
+
+The first row is of a slightly earlier commit. The second scenario has racks that are a large part of their fabric, so a route to one rack carries much of an
+uplink's traffic. The rule stays as it is, because of the false alarms. A narrower one would have to weigh a change by its traffic. It must not count
+destination classes, as this trial did, because their number depends on which routes a node's earlier views had.
