@@ -1,6 +1,6 @@
 # A backlog on lossy links between sites keeps publication behind
 
-Found by the black-box checker ([random faults on one machine](../decisions/three-site-check.md#random-faults-on-one-machine)), and reproduced by a model in the simulation. **Fixed in the last section.**
+Found by the black-box checker ([random faults on one machine](../decisions/three-site-check.md#random-faults-on-one-machine)), and reproduced by a model in the simulation. **Mostly fixed; the last section says what is left.**
 
 **Reproduction.** The simulated network can limit the rate from each site to each other one. Connections share it equally. While it is saturated, a packet of 16 KiB is dropped
 with a given probability, and its connection pauses for a retransmission timeout that doubles. There is no congestion window or fast retransmit, so the percentages are only indicative.
@@ -131,3 +131,30 @@ Neither was kept. A batch takes about 5 s on such a link, so silence does not te
 Live senders bound the delay by skipping.
 
 **Test.** `SaturatedSiteLinksTest.publishesABacklogOverLinksThatDropTwoFifthsOfThePackets` is expected to fail.
+
+## Around slow connections
+
+With reducers, most runs at 30% drops were delayed. The windows' stage times and the leader's log showed three waits:
+
+- **Rounds.** A step took about 3 s of retransmission timeouts on the connections to reducers and in the tree, which is too slow to clear a backlog. Copies were not the cause: they have their own connections, and this workload keeps them in their site.
+- **A silent site.** In the worst seed without reducers, the control connections of all three members of one site paused together. No witness was live, so their shards moved twice.
+- **One connection of a sender**, as in the section above.
+
+A run is *delayed* if over two windows are unpublished 120 s after the restart. The seeds start at 1, and the designs were chosen on the first 32 of them. Each row adds to the one above, except for the rejected one.
+
+| Change, at 30% drops | Delayed without reducers | Worst | Delayed with reducers | Worst |
+| --- | --- | --- | --- | --- |
+| None | 6 of 60 at 9c814a26 | 31 | 9 of 12 | 22 |
+| Small requests travel on three connections, and an answer on any channel makes a member a witness | 2 of 16 | 13 | 1 of 12 | 4 |
+| Rejected: four further connections for batches, each with a full socket buffer, and replaced when stalled | 8 of 8 | 23 | | |
+| Four further connections, each with half a second of deliveries in flight | 5 of 32 | 13 | 3 of 16 | 9 |
+| **The sender's first connection is replaced once those are in use, and is not filled again** | 3 of 60 | 18 | 2 of 24 | 8 |
+
+One of the last two delayed runs with reducers, seed 19, was already three windows behind before the outage, and was not traced.
+With full buffers, 30% of the link carried batches for the second time, because a closed connection still sends what its kernel has. In the fourth row, the oldest five windows stayed in the first
+connection, which then had a thirteenth of the link. The samples are small: only the gain with reducers is beyond doubt, and it comes from the second row. It was not measured on real links.
+
+**Cost.** After one late ping, small requests between sites take three times their bytes for at least 8 s. A sender whose owner pauses for 1.5 s may open four connections, and send the batches in flight again.
+
+**Left.** The backlog needs about three quarters of the links' capacity in those 120 s, so there is little slack. In seed 17 the leader lost its majority's control connections, and a member dropped out after the election.
+The control log has no second connection, and neither have messages over 32 KiB. The tests of all 32 seeds and of 40% drops are still expected to fail.

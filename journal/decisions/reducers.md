@@ -117,3 +117,9 @@ Their gains were not measured apart.
 - A reducer decodes its partitions' state in the task that creates them, which runs while the localizer is created.
 
 What remains is the localizer's creation, four rounds of two tasks each, the workers' count and the split. Joining the split with the last worker's task would save one more, and was not built.
+
+**This does not end the skips.** Seeds 401 to 500 pass, but the change gave seed 407 other faults. With `--nodes 3 --faults SLOW_CPU`, seed 36 of the first 100 fails as 407 did. All three analyzers are slow there too,
+and a rebalancing that readmits one of them makes one window take 28 s.
+
+**The tree's second level costs little.** In 30 windows of the plain fabric's surge on 24 analyzers, the root of a remote zone had half of its counts after 84 ms and the last after 198 ms, and merged them in 9 ms more.
+For the evidence, the medians were 26, 54 and 7 ms. The rounds wait for the slowest owner and for one round trip between sites, so the tree is unchanged.
