@@ -30,8 +30,10 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Simulating the whole cluster](decisions/cluster-simulation.md)
 - [The record loop, fourth round](decisions/column-unpacking.md)
 - [The cost of compilation in `analyze`](decisions/compilation-cost.md)
+- [Confirmed advisories that page](decisions/confirmed-advisories.md)
 - [Telling congestion from a fault](decisions/congestion-or-fault.md)
 - [Misses and false alarms on links between switches](decisions/core-links.md)
+- [What the analysis of a window costs in a cluster](decisions/cost-of-a-window.md)
 - [What the fixes cost in analysis time](decisions/cost-of-fixes.md)
 - [The cost of a record, sixth round](decisions/cost-per-record.md)
 - [Coverage is measured up to a horizon](decisions/coverage-horizon.md)
@@ -60,6 +62,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A command founds a cluster](decisions/explicit-founding.md)
 - [Learning each exporter's behaviour](decisions/exporter-models.md)
 - [A trial of the guide to adding a cause and a connector](decisions/extension-trial.md)
+- [Failing switches](decisions/failing-switches.md)
 - [Making the false-alarm rate measurable](decisions/fast-false-alarm-evaluation.md)
 - [Performance before analysis on arrival](decisions/first-release-figures.md)
 - [Learning the hashes of opaque switches](decisions/hash-learning.md)
@@ -69,6 +72,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Hosts that are slow by themselves](decisions/host-variation.md)
 - [Alarms without present evidence](decisions/inconclusive-alarms.md)
 - [Scenarios written without reading the detector](decisions/independent-scenarios.md)
+- [The cost of a record from the socket to the worker](decisions/ingest-cost.md)
 - [Bounded ingest memory without deadlock](decisions/ingest-memory.md)
 - [Importing the inventory](decisions/inventory-import.md)
 - [JVM options for nodes, relays and batch commands](decisions/jvm-options.md)
@@ -81,6 +85,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [`routes derive --live` begins with snapshots](decisions/live-derivation.md)
 - [The load generator](decisions/load-generator.md)
 - [The localizer's fixed cost, and what sharding by pod would gain](decisions/localizer-cost.md)
+- [The localizer's critical path](decisions/localizer-critical-path.md)
 - [Maintenance as an input of the step](decisions/maintenance.md)
 - [The normalized message](decisions/message-format.md)
 - [Running MicroRaft on the event loop](decisions/microraft.md)
@@ -95,6 +100,8 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A doubtful template decodes nothing](decisions/outdated-templates.md)
 - [Overload: sample, then skip windows in runs](decisions/overload.md)
 - [Faults under packet sampling](decisions/packet-sampling.md)
+- [Parallel fits of one suspect](decisions/parallel-fits.md)
+- [A blob for each reducer, and the checkpoint manifest](decisions/partition-blobs.md)
 - [The frame of a partitioned step](decisions/partition-frame.md)
 - [Windows that stop the cluster](decisions/poison-windows.md)
 - [Port counters from Prometheus](decisions/polled-counters.md)
@@ -104,6 +111,9 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [A lab of real TCP](decisions/real-tcp-lab.md)
 - [The record loop, fifth round](decisions/record-loop-limits.md)
 - [The record loop and the trace sample](decisions/record-loop.md)
+- [The records of multihomed hosts](decisions/records-of-multihomed-hosts.md)
+- [Reducers at full size](decisions/reducers-at-full-size.md)
+- [Reducers and the exchange of counts](decisions/reducers.md)
 - [The redundant fabric at full size](decisions/redundant-fabric-at-full-size.md)
 - [The relay](decisions/relay.md)
 - [A restore supersedes the events that it lost](decisions/restore-event.md)
@@ -112,6 +122,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Known limits of route feeds and capacity](decisions/route-and-capacity-limits.md)
 - [How the route connector knows that its routes are current](decisions/route-connector.md)
 - [Deriving routes from the topology](decisions/route-derivation.md)
+- [A route feed for 647M routes](decisions/route-feed-at-full-size.md)
 - [The route feed states snapshots, unknown spans and its writer](decisions/route-feed-statements.md)
 - [When windows stop waiting for a route feed](decisions/route-feed-timeout.md)
 - [The inventory divides the switches between route writers](decisions/route-writer-scope.md)
@@ -130,12 +141,14 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Naming faults from sFlow samples](decisions/sflow-samples.md)
 - [Placing shards](decisions/shard-placement.md)
 - [Sharing the fits of alternatives](decisions/shared-alternative-fits.md)
+- [Routing histories of shared prefix sets](decisions/shared-prefix-sets.md)
 - [What the simulator models, and how](decisions/simulator-model.md)
 - [Simulator speed](decisions/simulator-speed.md)
 - [Stalls with a majority reachable](decisions/site-links.md)
 - [Copies within a site](decisions/site-local-copies.md)
 - [Telling a slow service from a host's link](decisions/slow-service-or-fault.md)
 - [Slow work or a slow node](decisions/slow-work-or-slow-node.md)
+- [Where to read SONiC's routes](decisions/sonic-routes.md)
 - [Stage times in the product](decisions/stage-times.md)
 - [Stalled flows: a blocked link, or the host](decisions/stalled-flows.md)
 - [Analysis on arrival, on separate machines](decisions/streaming-cluster.md)
@@ -154,6 +167,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [The fixed cost of a window](decisions/window-cost.md)
 - [From watermark to publication](decisions/window-latency.md)
 - [The cluster's side of work on arrival](decisions/work-on-arrival.md)
+- [The worker's cost for a record](decisions/worker-cost.md)
 - [Wrong inventories and routes](decisions/wrong-inputs.md)
 
 ## Bugs
@@ -177,6 +191,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Alarms despite port counters, and odds that were never measured](bugs/alarms-despite-counters.md)
 - [An Alertmanager restart lost a resolution](bugs/alertmanager-restart-loses-resolution.md)
 - [Detector A7: slow services explained a link on which no port stayed fast](bugs/all-services-slow.md)
+- [alternating-location-paged-without-limit: one fault paged repeatedly, and could make the checkpoint unreadable](bugs/alternating-location-paged-without-limit.md)
 - [`analyze` left results of two runs together](bugs/analyze-partial-output.md)
 - [answers-1: a grant overloaded a host's other cable with outside traffic](bugs/answers-1-outside-load-of-host-links.md)
 - [answers-10: a cable that blackholed toward its switch counted as drained](bugs/answers-10-blackhole-passed-for-a-drain.md)
@@ -618,6 +633,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [Review of the tests and promises that changed for analysis version 13](bugs/review-of-tests-changed-for-version-13.md)
 - [The tests that were changed for analysis version 14](bugs/review-of-tests-changed-for-version-14.md)
 - [Review of the tests changed for analysis version 15](bugs/review-of-tests-changed-for-version-15.md)
+- [Review of the tests that changed with analysis version 17](bugs/review-of-tests-changed-for-version-17.md)
 - [Review of the tests and promises that changed since a712c322](bugs/review-of-tests-changed-since-a712c322.md)
 - [The third site kept all shards after a cut had healed (cluster 26)](bugs/roles-after-a-healed-cut.md)
 - [A localizer that is slow from its start, and continual restarts](bugs/roles-and-timeouts.md)
@@ -732,6 +748,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [stress-8: sixteen overview requests ended a node](bugs/stress-8-overview-exhausts-heap.md)
 - [Frequent attempts kept a cut link in the tree (cluster 21)](bugs/suspicions-across-attempts.md)
 - [swapped-event-ports: an old event was described with another cable's ports](bugs/swapped-event-ports.md)
+- [A window's digest depended on when its routes arrived](bugs/switch-shares-of-early-routes.md)
 - [After a restore, one route of a takeover stood for its whole table](bugs/takeover-route-before-its-table.md)
 - [Throttled processors were taken for overload](bugs/throttling-taken-for-overload.md)
 - [A clock that is behind delays the backlog of an outage](bugs/tied-clocks-after-an-outage.md)
@@ -774,6 +791,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [The upgrade from 236a423 closed alarms if timestamps were whole seconds](bugs/upgrade-with-whole-seconds.md)
 - [A zone cut during a rolling upgrade lost records (upgrade-zone-cut)](bugs/upgrade-zone-cut.md)
 - [An upgraded relay ignored its saved nodes](bugs/upgraded-relay-saved-nodes.md)
+- [upward-blackhole-blamed-its-switch: a partial blackhole lost its alarm, and a healthy spine was confirmed](bugs/upward-blackhole-blamed-its-switch.md)
 - [verdicts-1: the maintenance of a bundle member hid a fault on its sibling](bugs/verdicts-1-maintenance-hides-sibling.md)
 - [verdicts-10: the advisory for a dead rack switch named its healthy partner](bugs/verdicts-10-dead-partner.md)
 - [verdicts-11: the advisory of a cable that was shut down ended as recovered](bugs/verdicts-11-shut-down-cable-recovers.md)

@@ -37,7 +37,7 @@ All keep the digests. The times are those of the second pass of runs that shared
 ## Result
 
 On a new seed of the full fabric, the localizer took 801, 839 and 867 ms a window, against 1,063, 1,084 and 1,017 ms before these changes, in simultaneous pairs. It allocated 553 MiB instead of 743.
-The later commit also has new features. **The aim was 500 ms.** [Three analyzers with 3M links](../../docs/performance.md#a-million-hosts) went from 6.8 to 4.6 s a window, which includes gains of the workers.
+The later commit also has new features. **The aim was 500 ms.** [Three analyzers with 3M links](separate-machines.md#the-figures-of-a-million-hosts-before-reducers) went from 6.8 to 4.6 s a window, which includes gains of the workers.
 
 ## Rotation
 

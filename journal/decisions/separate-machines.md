@@ -196,3 +196,24 @@ Each size gets one unpaced run of 30 windows with 7.5M records for each analyzer
 It does (3ff68489, seed 7500007): 12.2M and 100.8M records/s over the 15 windows after the 13th, and 10.2M and 68.0M with the start. Neither cluster filled its owners' cores; the median owner was a third idle.
 Of eight analyzers, the localizer also owns shards and was the only saturated one. Of 64, the step's chain took 4.7 s: 2.1 s in the localizer, 1.6 s for the slowest owner's counts and 0.7 s for the evidence.
 We therefore expect larger windows to give both a higher rate, and equal windows a much lower efficiency. The 64 were 65 s behind after their start, since a cold start at 94M records/s has six windows without overlap.
+
+## The figures of a million hosts, before reducers
+
+**A fabric of a million hosts is at the limit of real time at 20M records/s, and beyond it at 60M.** It has 999,600 hosts, 133,430 switches, 3,033,040 links and 10 regions
+(`tools/benchmarks/million-hosts.yaml`). 24 analyzers ran in one site, three with 8 cores and the others with 4, and had 4 GiB for each core. 32 relays received the UDP. The surge lasted 100 s.
+
+| Figure | 3ff68489, seed 7500004 | 3ccf2bc8, seed 7500013 | Target |
+| --- | --- | --- | --- |
+| Time for a window at 20M/s, between skips | 3.5 to 4.8 s | 4 to 6 s | under 5 s |
+| The same at 60M/s | 4.8 to 5.5 s | 6.5 to 10 s | under 5 s |
+| Delay of the first window | 45 s | 26 s | |
+| Later delay | 38 to 76 s | 34 to 71 s | |
+| [Skipped](../../docs/overload.md) windows | 9 of 74 | 28 of 88 | none |
+| Onset to published alarm, for all four faults | 61 to 69 s | 56 to 107 s | |
+| Other alarms | none | none | none |
+| Datagrams dropped at the sockets | none | none | none |
+
+Neither run made up the backlog of its start. The first run began its faults and its surge 70 s earlier than the scenario does, and was stopped three windows before its end, so its record counts were not checked. In the second, two generators fell
+up to 6 s behind, and 0.15% of the datagrams were refused as late.
+
+One analyzer holds the state of all links. Its part of a window takes 2 to 3 s at 20M/s and 3.5 to 7 s at 60M/s, and further analyzers do not shorten it. The owners were a third or more idle. A skipped window still takes over 2 s.

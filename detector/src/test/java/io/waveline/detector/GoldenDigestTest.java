@@ -33,10 +33,10 @@ class GoldenDigestTest {
           Map.entry(14, "f3bb4e1596c2eabdcf93dc3948ba25d2"),
           Map.entry(15, "245e749b87034950f31295d5be6d6c8d"),
           Map.entry(16, "da641c8cf67679ca6aad2cb2cc2f57b4"),
-          Map.entry(17, "da641c8cf67679ca6aad2cb2cc2f57b4"));
+          Map.entry(17, "6746cb95378d93771077b1503ae7bcec"));
 
   /** Of the verdicts without their digests, which a change of only the checkpoints keeps. */
-  private static final String VERDICT_HASH = "1739a7c78a711110508903cbaad7d729";
+  private static final String VERDICT_HASH = "da6e1d54deaaccdf5ebfce5193f3cd27";
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;

@@ -256,7 +256,8 @@ public final class PrefixSet implements Iterable<Prefix> {
       };
     }
     int level = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(left.size | right.size);
-    long hash = HashCommon.mix(31 * left.contentHash + right.contentHash + operation.ordinal());
+    long hash =
+        HashCommon.mix(31 * left.contentHash + right.contentHash + operation.name().hashCode());
     int cacheIndex =
         Math.min(level, CACHE_LEVEL_COUNT - 1) * CACHE_LEVEL_LENGTH
             + ((int) hash & (CACHE_LEVEL_LENGTH - 1));

@@ -41,7 +41,7 @@ public final class PrefixSetCodec {
     public void writeSet(PrefixSet prefixes, BinaryWriter writer) {
       int index = indexByNode.getOrDefault(prefixes, -1);
       if (index >= 0) {
-        long step = index - previousIndex;
+        long step = (long) index - previousIndex;
         writer.writeVarLong(FIRST_REFERENCE_TAG + (step << 1 ^ step >> 63));
         previousIndex = index;
         return;
