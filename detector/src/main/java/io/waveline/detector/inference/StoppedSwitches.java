@@ -82,7 +82,7 @@ final class StoppedSwitches {
     }
     return IntStream.range(0, 2)
         .map(end -> Siblings.getEndDevice(topology, link, end))
-        .filter(device -> !topology.isHost(device) && isStopped(device, observation))
+        .filter(device -> !topology.isHost(device) && isStopped(device, assessment, observation))
         .mapToObj(
             device ->
                 new Conclusion(
@@ -95,12 +95,18 @@ final class StoppedSwitches {
         .findFirst();
   }
 
-  static boolean isStopped(int device, Observation observation) {
+  /** {@code device} is a switch at an end of the link of {@code assessment}. */
+  static boolean isStopped(int device, Assessment assessment, Observation observation) {
     Topology topology = observation.getTopology();
+    boolean isPacketSampled =
+        assessment
+            .attribution()
+            .filter(result -> result.fault().flows().isPacketSampled())
+            .isPresent();
     Map<Integer, List<LinkFlows>> linksByTier = new TreeMap<>();
     for (int port = 0; port < topology.getPortCount(device); port++) {
       int egressLink = topology.getEgressLink(device, port);
-      LinkFlows flows = countFlows(egressLink >> 1, observation.counts());
+      LinkFlows flows = countFlows(egressLink >> 1, isPacketSampled, observation.counts());
       if (flows.passesFlows()) {
         return false;
       }
@@ -181,8 +187,21 @@ final class StoppedSwitches {
         .isPresent();
   }
 
-  private static LinkFlows countFlows(int link, LinkCounts counts) {
-    return countDirectedFlows(2 * link, counts).addFlows(countDirectedFlows(2 * link + 1, counts));
+  /**
+   * Under packet sampling, most flows that pass have one sample and so no score. Without their
+   * records, the few unanswered flows of any link would be all of its flows.
+   */
+  private static LinkFlows countFlows(int link, boolean isPacketSampled, LinkCounts counts) {
+    LinkFlows flows =
+        countDirectedFlows(2 * link, counts).addFlows(countDirectedFlows(2 * link + 1, counts));
+    if (!isPacketSampled) {
+      return flows;
+    }
+    double recordCount =
+        counts.getExposure(link, 0, Severity.STALLED)
+            + counts.getExposure(link, 1, Severity.STALLED);
+    return new LinkFlows(
+        Math.max(flows.flowCount, recordCount), flows.stalledCount, flows.certainCount);
   }
 
   private static LinkFlows countDirectedFlows(int directedLink, LinkCounts counts) {

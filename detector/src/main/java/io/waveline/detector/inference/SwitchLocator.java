@@ -146,7 +146,7 @@ final class SwitchLocator {
     if (assessment.revision().isPresent()
         || !assessment.hasObjection(Category.SWITCH)
         || assessment.findSubject() != device
-        || StoppedSwitches.isStopped(device, observation)) {
+        || StoppedSwitches.isStopped(device, assessment, observation)) {
       return true;
     }
     int end = Siblings.getEndDevice(topology, candidate.getLink(), 0) == device ? 0 : 1;
