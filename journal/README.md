@@ -664,6 +664,7 @@ Each file describes the code at the time of writing. The manual in docs/ describ
 - [routes-8: all uplinks of a rack were granted before its first routes](bugs/routes-8-unstated-rack.md)
 - [routes-9: With `--full-tables`, a takeover made all routes unknown for good](bugs/routes-9-full-tables-stay-unknown.md)
 - [Routes were acknowledged before the backup was applied, and lost](bugs/routes-before-restore.md)
+- [sampled-blackhole-blamed-its-switches: one cable's blackhole confirmed both of its switches](bugs/sampled-blackhole-blamed-its-switches.md)
 - [sampled-blackhole-load: under packet sampling, a blackhole lowered the load of its drain](bugs/sampled-blackhole-lowered-usual-load.md)
 - [False alarms on healthy cables under packet sampling](bugs/sampled-false-alarms.md)
 - [A host's sFlow samples counted between its flow records](bugs/samples-between-slices.md)

@@ -56,7 +56,7 @@ public final class BlockedPaths {
 
   private static boolean isBlockedDownward(Member member) {
     return (member.channel & 1) == 1
-        && member.weight == 1
+        && member.getWeight() == 1
         && !member.isRepeat
         && member.responsibility >= MIN_RESPONSIBILITY
         && member.flow.record.getBand() > Severity.MEDIUM;

@@ -128,7 +128,7 @@ final class FailingSwitch {
     double avoidingCount = 0;
     for (Member member : evidence.members) {
       if (isDeepDataOutlier(member)) {
-        double count = member.weight * evidence.getScale(member);
+        double count = member.getWeight() * evidence.getScale(member);
         if (computeCrossingProbability(member.flow.record) >= MIN_CROSSING_PROBABILITY) {
           crossingCount += count;
         } else {
@@ -155,7 +155,7 @@ final class FailingSwitch {
     double maxFlowCount = countFlows(IntStream.of(evidence.link));
     for (Member member : evidence.members) {
       if (isDeepDataOutlier(member)) {
-        double count = member.weight * evidence.getScale(member);
+        double count = member.getWeight() * evidence.getScale(member);
         if (computeCrossingProbability(member.flow.record) > 0) {
           maxFlowCount -= count;
         } else if (!member.isRepeat) {

@@ -179,5 +179,6 @@ final class AlternativeSearch {
       }
       previous = member.flow;
     }
+    flowsByLink.values().forEach(Crossings::trimCapacity);
   }
 }

@@ -3,15 +3,14 @@ package io.waveline.detector.localization;
 import io.waveline.detector.localization.WindowEvidence.SlowFlow;
 import io.waveline.detector.rounds.LinkRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 
 /**
  * The outliers that may cross one link. Behind opaque hashes each flow is listed for dozens of
  * links, so an element has no object of its own.
  */
 final class Crossings {
-  final List<SlowFlow> flows = new ArrayList<>();
+  final ObjectArrayList<SlowFlow> flows = new ObjectArrayList<>();
 
   /** Those of {@link #flows}, so that a change of rates reads no flow. */
   private final IntArrayList flowIndexes = new IntArrayList();
@@ -23,6 +22,13 @@ final class Crossings {
     flows.add(flow);
     flowIndexes.add(flow.index);
     packedWeights.add(flow.weights[hopIndex] << 2 | (flow.record.hops()[hopIndex] & 3));
+  }
+
+  /** Frees the capacity that is left after the last {@link #addCrossing}. */
+  void trimCapacity() {
+    flows.trim();
+    flowIndexes.trim();
+    packedWeights.trim();
   }
 
   void forEachFlow(CauseRates.FlowVisitor visitor) {

@@ -63,14 +63,14 @@ public final class EffectEvidence {
     int[] plainCounts = new int[CHANNEL_COUNT * LEVEL_COUNT];
     Member[] plainMembers = new Member[plainCounts.length];
     for (Member member : evidence.members) {
-      if (member.weight == 1
+      if (member.getWeight() == 1
           && !member.isRepeat
           && getBaselineRate(member) + getAffectedProbability(member)
               < WindowEvidence.NEGLIGIBLE_RATE) {
         int index = member.channel * LEVEL_COUNT + member.flow.record.level();
         plainCounts[index]++;
         plainMembers[index] = member;
-      } else if (member.weight > 0) {
+      } else if (member.getWeight() > 0) {
         addOutliers(member, 1);
       }
     }
@@ -95,7 +95,7 @@ public final class EffectEvidence {
         otherCauses == null
             ? getBaselineRate(member)
             : evidence.getAddedRate(member.flow.index, member.getCell(), otherCauses);
-    double scale = member.weight / (levelRate + otherRate);
+    double scale = member.getWeight() / (levelRate + otherRate);
     double unaffectedShare = 1 - getAffectedProbability(member);
     double weight =
         count / (double) observation.model().getDispersion(link, Severity.getBand(level));

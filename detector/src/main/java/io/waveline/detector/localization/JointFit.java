@@ -32,7 +32,7 @@ final class JointFit {
         double rate = separate.backgrounds[first] + sumRates(members, first, end, rates);
         for (int index = first; index < end; index++) {
           Member member = members.get(index);
-          counts[member.getCell()] += evidence.getScale(member) * member.weight / rate;
+          counts[member.getCell()] += evidence.getScale(member) * member.getWeight() / rate;
         }
       }
       for (int cell = 0; cell < rates.length; cell++) {
@@ -69,7 +69,7 @@ final class JointFit {
   private static double sumRates(List<Member> members, int first, int end, double[] rates) {
     double sum = 0;
     for (int index = first; index < end; index++) {
-      sum += rates[members.get(index).getCell()] * members.get(index).weight;
+      sum += rates[members.get(index).getCell()] * members.get(index).getWeight();
     }
     return sum;
   }

@@ -46,7 +46,7 @@ public final class JointLocation {
     }
     List<Member> members =
         evidence.members.stream()
-            .filter(member -> member.weight > 0 && !member.isRepeat)
+            .filter(member -> member.getWeight() > 0 && !member.isRepeat)
             .filter(member -> member.flow.record.getBand() > Severity.MILD)
             .filter(
                 member ->
@@ -72,7 +72,7 @@ public final class JointLocation {
       WindowEvidence evidence, List<Member> members, Observation observation) {
     double[] counts = new double[Cells.COUNT];
     members.forEach(
-        member -> counts[member.getCell()] += member.weight * evidence.getScale(member));
+        member -> counts[member.getCell()] += member.getWeight() * evidence.getScale(member));
     double sum = 0;
     for (int cell = 0; cell < counts.length; cell++) {
       int band = cell % Severity.BAND_COUNT;

@@ -121,7 +121,7 @@ public final class MaintenanceTies {
       int other = ReportKeys.getDirectedLink(hops[index]);
       if (observation.isExcluded(other >> 1)
           && ((hops[index] ^ member.channel) & 2) == 0
-          && member.flow.weights[index] >= member.weight * LinkRows.FULL_WEIGHT
+          && member.flow.weights[index] >= member.getWeight() * LinkRows.FULL_WEIGHT
           && (topology.getTargetDevice(other) == topology.getSourceDevice(directedLink)
               || topology.getSourceDevice(other) == topology.getTargetDevice(directedLink))) {
         return true;

@@ -138,7 +138,7 @@ final class OpaqueExposures {
     }
     for (int index = 0; index < alternative.members.size(); index++) {
       Member member = alternative.members.get(index);
-      if (member.weight == 1 && member.channel < 2) {
+      if (member.getWeight() == 1 && member.channel < 2) {
         rates[member.channel] +=
             WindowEvidence.CAUSE_RATE_FACTOR
                 * fit.getResponsibility(index)
@@ -165,10 +165,10 @@ final class OpaqueExposures {
     double[] unexplainedCounts = new double[counts.length];
     double[] squaredCounts = new double[counts.length];
     for (Member member : avoiding) {
-      if (member.weight > 0) {
-        double count = member.weight * evidence.getScale(member);
+      if (member.getWeight() > 0) {
+        double count = member.getWeight() * evidence.getScale(member);
         counts[member.getCell()] += count;
-        squaredCounts[member.getCell()] += count * member.weight;
+        squaredCounts[member.getCell()] += count * member.getWeight();
         unexplainedCounts[member.getCell()] += count * member.unexplainedShare;
       }
     }
@@ -221,7 +221,7 @@ final class OpaqueExposures {
         boolean isIndependent =
             weight < LinkRows.FULL_WEIGHT && ((hops[index] ^ member.channel) & 2) != 0;
         double hopRate = rates[hops[index] & 1] / (isIndependent ? 2 : 1);
-        if (isIndependent && member.channel < 2 && member.weight == 1) {
+        if (isIndependent && member.channel < 2 && member.getWeight() == 1) {
           hopRate = Math.min(hopRate, rates[hops[index] & 3] * weight / LinkRows.FULL_WEIGHT);
         }
         rate = Math.max(rate, hopRate);

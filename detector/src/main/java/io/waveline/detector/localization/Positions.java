@@ -269,7 +269,7 @@ public final class Positions {
     List<int[]> linksByMember =
         PossiblePaths.sampleSlowMembers(evidence).stream()
             // The choice of a host or a bundle leaves alternatives, whatever the routes are.
-            .filter(member -> member.weight == 1 || !topology.hasCableChoices())
+            .filter(member -> member.getWeight() == 1 || !topology.hasCableChoices())
             .map(
                 member ->
                     paths.findAlternatives(evidence, member, trustedHops.apply(member)).toArray())

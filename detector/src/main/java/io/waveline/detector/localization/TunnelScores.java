@@ -124,7 +124,7 @@ final class TunnelScores {
         continue;
       }
       double rate =
-          member.weight
+          member.getWeight()
               * evidence.getScale(member)
               / Math.max(1, evidence.getTestedCount(member.getCell()));
       double healthyShare =

@@ -135,6 +135,11 @@ public final class ModelCluster {
     heldBatches.forEach(held -> silentConnections.add(held.connection()));
   }
 
+  /** Returns whether there are silent connections, and none of them has been closed. */
+  public boolean areSilentConnectionsOpen() {
+    return !silentConnections.isEmpty() && nodeByConnection.keySet().containsAll(silentConnections);
+  }
+
   public List<Frame.Heartbeat> listHeartbeats() {
     return List.copyOf(heartbeats.values());
   }

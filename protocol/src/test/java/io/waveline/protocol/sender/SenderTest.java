@@ -310,6 +310,7 @@ class SenderTest {
 
     assertThat(scenario.cluster.heartbeatCount).isGreaterThanOrEqualTo(15);
     assertThat(scenario.cluster.receivedBatchCount).isGreaterThan(batchCount);
+    assertThat(scenario.cluster.areSilentConnectionsOpen()).isTrue();
     producer.assertAllAcknowledged();
   }
 

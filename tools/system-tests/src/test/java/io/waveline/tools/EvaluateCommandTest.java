@@ -20,12 +20,13 @@ class EvaluateCommandTest {
   @TempDir Path directory;
 
   @Test
-  void forbidsFalseAlarmsInTheBuiltInSuites() throws IOException {
+  void forbidsFalseAlarmsAndConfirmationsInTheBuiltInSuites() throws IOException {
     assertThat(Case.resolve("events"))
         .isNotEmpty()
         .allSatisfy(
             entry ->
-                assertThat(entry.readForbiddenErrors()).containsExactly(ErrorKind.FALSE_ALARM));
+                assertThat(entry.readForbiddenErrors())
+                    .containsExactly(ErrorKind.FALSE_ALARM, ErrorKind.FALSE_CONFIRMATION));
   }
 
   @Test
